@@ -1,0 +1,12 @@
+package io.tierlog.common.io;
+
+import io.netty.buffer.ByteBuf;
+
+/** Receives the events of one {@link Connection} on its event loop. */
+public interface ConnectionHandler {
+    /** Handles one frame, which is valid only during the call unless it is retained. */
+    void onFrame(ByteBuf frame);
+
+    /** Reports, once, that the peer closed the connection or that it failed. */
+    void onClosed();
+}

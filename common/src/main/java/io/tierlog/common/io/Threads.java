@@ -1,0 +1,20 @@
+package io.tierlog.common.io;
+
+/** Creates the threads of one node. They end when the node stops. */
+public interface Threads {
+    /** The operating system's scheduling priority of a worker's threads. */
+    enum Priority {
+        /** On the path of an acknowledgement. */
+        LIVE,
+        /** Must keep up with ingest, but no client waits for it: segment writes and uploads. */
+        BACKGROUND,
+        /** Uses the CPU time that the other priorities leave: cold reads, rebuilds and scrubbing. */
+        COLD
+    }
+
+    EventLoop createEventLoop(String name);
+
+    Worker createWorker(String name, int threadCount, Priority priority);
+
+    int getProcessorCount();
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.common.io;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.common;
+
+import org.jspecify.annotations.NullMarked;

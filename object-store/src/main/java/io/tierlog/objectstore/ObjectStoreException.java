@@ -1,0 +1,31 @@
+package io.tierlog.objectstore;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A failed {@link ObjectStore} call. */
+public final class ObjectStoreException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    /** The cause of a failure, as far as the store reported it. */
+    public enum Reason {
+        /** The key, the multipart upload or the bucket does not exist. */
+        NOT_FOUND,
+        ACCESS_DENIED,
+        THROTTLED,
+        TIMED_OUT,
+        /** Any other failure, including a truncated response. */
+        UNAVAILABLE
+    }
+
+    private final Reason reason;
+
+    public ObjectStoreException(Reason reason, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.reason = reason;
+    }
+
+    public Reason getReason() {
+        return reason;
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.objectstore;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tierlog</groupId>
+    <artifactId>tierlog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tierlog-simulation</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-broker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-controller</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-simulated-io</artifactId>
+    </dependency>
+  </dependencies>
+</project>

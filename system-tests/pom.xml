@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tierlog</groupId>
+    <artifactId>tierlog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tierlog-system-tests</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-benchmark</artifactId>
+    </dependency>
+  </dependencies>
+</project>
