@@ -1,0 +1,83 @@
+package io.tierlog.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * What the protocol layer calls. There is one per shard, and it is called on that shard's event loop, for any partition:
+ * it forwards work to the shard that owns the partition. Callbacks run on the calling shard, possibly within the call.
+ * Futures complete on any thread, and fail with {@link RequestException}. A leader epoch of -1 is not checked.
+ */
+public interface LogService {
+    /** Receives the outcome of an append, exactly once. */
+    interface AppendCallback {
+        /**
+         * Reports success.
+         *
+         * @param logAppendTimeMs -1 unless the topic uses log append time
+         * @param throttleTimeMs how long the connection must send nothing more, because of disk pressure
+         */
+        void onAppended(long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs);
+
+        void onFailed(RequestException failure);
+    }
+
+    /** The answer to ListOffsets; each field is -1 if there is no such value. */
+    record ListedOffset(long offset, long timestamp, int leaderEpoch) {}
+
+    int getShardIndex();
+
+    EventLoop getEventLoop();
+
+    /** Returns the image that this shard has applied. */
+    MetadataImage getImage();
+
+    /** Calls {@code listener} on this shard with each later image, after the shard has applied it. */
+    void addImageListener(Consumer<MetadataImage> listener);
+
+    /**
+     * Validates and appends the records of one partition of a Produce request, and releases them. Appends from one shard
+     * to one partition keep their order. The caller bounds the bytes in flight.
+     *
+     * @param waitForIsr answers after the commit ({@code acks=all}); otherwise after the leader's sync
+     */
+    void appendBatch(
+            PartitionId partitionId,
+            int leaderEpoch,
+            ByteBuf records,
+            boolean waitForIsr,
+            int timeoutMs,
+            AppendCallback callback);
+
+    /** Opens a session. {@code clientKey} identifies the client for the fair sharing of cold reads. */
+    ReadSession openReadSession(String clientKey);
+
+    /**
+     * Answers ListOffsets; {@code timestamp} is a time or one of the protocol's negative constants. The latest offset
+     * proves that {@code leaderEpoch} was still current after the call.
+     */
+    CompletableFuture<ListedOffset> listOffset(PartitionId partitionId, int leaderEpoch, long timestamp, int timeoutMs);
+
+    /** Answers OffsetForLeaderEpoch with the highest epoch up to {@code requestedEpoch} and its end offset. */
+    CompletableFuture<LogPosition> findEpochEnd(PartitionId partitionId, int leaderEpoch, int requestedEpoch);
+
+    /** Hides the records below {@code offset}, or below the high watermark for -1, and returns the log start offset. */
+    CompletableFuture<Long> deleteRecords(PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs);
+
+    /**
+     * Completes when every record that was committed before the call is uploaded.
+     *
+     * @param stopWrites for a full stop: also refuses further writes for a minute, and records that everything is uploaded
+     */
+    CompletableFuture<Void> flushPartition(PartitionId partitionId, boolean stopWrites, int timeoutMs);
+
+    /** Describes the replicas of all shards. */
+    CompletableFuture<List<ReplicaStatus>> describeReplicas();
+}

@@ -1,0 +1,31 @@
+package io.tierlog.metadata;
+
+import io.tierlog.common.Endpoint;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One start of a broker.
+ *
+ * @param brokerEpoch increases with every registration
+ * @param directoryId identifies the data directory; an erased directory gets a new one
+ */
+public record BrokerRegistration(
+        int brokerId,
+        long brokerEpoch,
+        UUID directoryId,
+        Endpoint clientAddress,
+        Endpoint replicationAddress,
+        @Nullable String rack,
+        int shardCount,
+        Status status) {
+
+    /** Whether the broker may lead partitions and join ISRs; only an active one may. */
+    public enum Status {
+        ACTIVE,
+        /** Stopping gracefully. */
+        STOPPING,
+        /** Silent or disconnected. It becomes active again with its next heartbeat. */
+        FENCED
+    }
+}

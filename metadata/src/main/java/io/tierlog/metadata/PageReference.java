@@ -1,0 +1,22 @@
+package io.tierlog.metadata;
+
+import java.util.UUID;
+
+/**
+ * One committed manifest page: an immutable object that lists consecutive {@link RemoteSegment} entries.
+ *
+ * @param sizeBytes the sum of {@link RemoteSegment#sizeBytes} over its entries
+ * @param expiredBytes the part of {@code sizeBytes} in entries wholly below the log start offset
+ */
+public record PageReference(
+        UUID pageId,
+        int uploaderEpoch,
+        long startOffset,
+        long endOffset,
+        int segmentCount,
+        long sizeBytes,
+        long expiredBytes,
+        long maxTimestamp,
+        long firstCommitTimeMs,
+        long lastCommitTimeMs,
+        int checksum) {}

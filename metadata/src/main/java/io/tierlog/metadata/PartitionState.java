@@ -1,0 +1,47 @@
+package io.tierlog.metadata;
+
+import java.util.List;
+
+/**
+ * The replicas and the leadership of one partition.
+ *
+ * @param replicas all assigned brokers, the preferred leader first; during a reassignment, old and new ones
+ * @param eligibleReplicas replicas outside the ISR that hold every committed record
+ * @param restartedReplicas the eligible replicas that have restarted since they were in the ISR
+ * @param leaderEpoch increases with every election, also when the partition loses its leader
+ * @param partitionEpoch increases with every change of this record
+ * @param minIsrSize the minimum ISR size in force; the leader proposes a changed topic setting
+ * @param readOnly every copy of the tail is lost, and {@code leaderId} serves only the remote history; it writes no
+ *     marker, has no followers and is not in the ISR
+ * @param fullyUploaded every committed record is below {@link RemoteLog#endOffset}; while this is set or proposed, the
+ *     leader does not advance the high watermark beyond that offset
+ * @param resetEpoch a leader whose last marker is below this epoch discards its log and starts at {@link
+ *     RemoteLog#endOffset}; {@link LogPosition#NO_EPOCH} unless the partition has resumed from the remote history
+ */
+public record PartitionState(
+        List<Integer> replicas,
+        List<Integer> isr,
+        List<Integer> eligibleReplicas,
+        List<Integer> restartedReplicas,
+        List<Integer> addingReplicas,
+        List<Integer> removingReplicas,
+        int leaderId,
+        int leaderEpoch,
+        int partitionEpoch,
+        int minIsrSize,
+        boolean readOnly,
+        boolean fullyUploaded,
+        int resetEpoch) {
+    public static final int NO_LEADER = -1;
+
+    /** The number of low bits of a leader epoch that count elections; the bits above them hold the generation. */
+    public static final int EPOCH_COUNTER_BITS = 24;
+
+    /** A leader assigns offsets only below {@code remoteEndOffset} plus this distance; recovery resumes there. */
+    public static final long OFFSET_CEILING_DISTANCE = 1L << 40;
+
+    /** Returns whether a leader exists that accepts writes and followers. */
+    public boolean hasWritableLeader() {
+        return leaderId != NO_LEADER && !readOnly;
+    }
+}

@@ -1,0 +1,26 @@
+package io.tierlog.metadata;
+
+import java.util.UUID;
+
+/**
+ * One committed segment object.
+ *
+ * @param uploaderEpoch the leader epoch in which it was uploaded; part of the object key
+ * @param dataEpoch the leader epoch of its batches
+ * @param sizeBytes the size of its batches as produced
+ * @param checksum the checksum of its batches, equal on every replica
+ * @param footerSizeBytes the size of the index at the end of the object, so that one GET reads it
+ * @param commitTimeMs the cluster time of the commit, from which retention measures age; set by the controller
+ */
+public record RemoteSegment(
+        UUID segmentId,
+        int uploaderEpoch,
+        long startOffset,
+        long endOffset,
+        int dataEpoch,
+        long sizeBytes,
+        long maxTimestamp,
+        long checksum,
+        long objectSizeBytes,
+        int footerSizeBytes,
+        long commitTimeMs) {}

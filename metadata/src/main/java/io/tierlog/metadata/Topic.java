@@ -1,0 +1,18 @@
+package io.tierlog.metadata;
+
+import java.util.List;
+import java.util.UUID;
+
+/** One topic and its partitions, in index order. */
+public record Topic(UUID topicId, String name, TopicConfig config, List<Partition> partitions) {
+    /** The topic that holds consumer groups and their committed offsets. */
+    public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
+
+    /**
+     * Returns whether this is the offsets topic. Every replica keeps all of its records from the log start offset on, and
+     * neither retention nor write refusal applies to it.
+     */
+    public boolean isInternal() {
+        return name.equals(OFFSETS_TOPIC_NAME);
+    }
+}

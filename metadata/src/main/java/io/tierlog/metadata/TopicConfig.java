@@ -1,0 +1,25 @@
+package io.tierlog.metadata;
+
+import java.util.SortedMap;
+
+/**
+ * The validated settings of one topic. A retention limit of -1 means unlimited; Kafka's -2 for a local limit is already
+ * resolved.
+ *
+ * @param explicitSettings the settings that a user set, as text
+ */
+public record TopicConfig(
+        SortedMap<String, String> explicitSettings,
+        int minIsrSize,
+        int segmentBytes,
+        long segmentMs,
+        long segmentJitterMs,
+        long retentionMs,
+        long retentionBytes,
+        long localRetentionMs,
+        long localRetentionBytes,
+        int maxMessageBytes,
+        boolean useLogAppendTime) {
+    /** The upper limit of {@code max.message.bytes}. */
+    public static final int MAX_MESSAGE_BYTES_LIMIT = 32 << 20;
+}

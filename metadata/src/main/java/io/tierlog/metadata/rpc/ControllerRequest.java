@@ -1,0 +1,120 @@
+package io.tierlog.metadata.rpc;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteSegment;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A request to the active controller, whose result has the type {@code R}. */
+public sealed interface ControllerRequest<R> {
+    /** The result of a request that has no other. */
+    record Done() {}
+
+    /** A replica of a proposed ISR, with the broker epoch in which the leader saw it caught up. */
+    record IsrMember(int brokerId, long brokerEpoch) {}
+
+    /** The producer ids {@code [firstId, firstId + count)}. */
+    record ProducerIdBlock(long firstId, int count) {}
+
+    /** A topic as it was, or with {@code validateOnly} would be, created. */
+    record CreatedTopic(UUID topicId, int partitionCount, int replicationFactor, SortedMap<String, String> settings) {}
+
+    /** Changes nothing. When it succeeds, the broker's image has everything that was committed before the call. */
+    record ReadBarrier() implements ControllerRequest<Done> {}
+
+    /**
+     * The leader's proposal. If both epochs are current, {@code partitionEpoch} increases even when the content is
+     * refused, so that a delayed duplicate can never apply later. {@code fullyUploadedOffset} is -1 to withdraw {@link
+     * PartitionState#fullyUploaded}; otherwise the flag is set if it equals the remote end offset.
+     */
+    record AlterPartition(
+            PartitionId partitionId,
+            int leaderEpoch,
+            int partitionEpoch,
+            List<IsrMember> isr,
+            int minIsrSize,
+            long fullyUploadedOffset)
+            implements ControllerRequest<Done> {}
+
+    /** Moves leadership to another ISR member that has sent a heartbeat recently; rejected if there is none. */
+    record ResignLeadership(PartitionId partitionId, int leaderEpoch) implements ControllerRequest<Done> {}
+
+    /**
+     * The synced end of a replica that has seen {@code leaderEpoch} without a writable leader, and so has stopped
+     * following. Reports are input to an election and are not stored; the replica repeats them while the state lasts.
+     */
+    record ReportLog(PartitionId partitionId, int leaderEpoch, int brokerId, long brokerEpoch, LogPosition position)
+            implements ControllerRequest<Done> {}
+
+    /** Records an object before it is written. Idempotent; rejected unless {@code uploaderEpoch} is the leader epoch. */
+    record BeginUpload(PartitionId partitionId, OpenUpload upload) implements ControllerRequest<Done> {}
+
+    /** Aborts an upload if it is still open. */
+    record AbortUpload(PartitionId partitionId, UUID objectId) implements ControllerRequest<Done> {}
+
+    /**
+     * Extends the remote chain. Idempotent; accepted only if the upload is open, its epoch is current and the segment
+     * starts at the remote end offset.
+     */
+    record CommitSegment(PartitionId partitionId, RemoteSegment segment) implements ControllerRequest<Done> {}
+
+    /**
+     * Replaces the oldest entries of {@link RemoteLog#segments} by a page. With {@code replacedPageId}, the new page also
+     * holds every entry of the last page, whose object (and only that) is then deleted. Idempotent; rejected if the
+     * chain no longer has exactly those entries.
+     */
+    record CommitPage(
+            PartitionId partitionId,
+            PageReference page,
+            @Nullable UUID replacedPageId) implements ControllerRequest<Done> {}
+
+    /**
+     * Raises the log start offset, for retention or DeleteRecords, and queues the segments and pages wholly below it for
+     * deletion. Rejected unless {@code leaderEpoch} is current. {@code expiredPageBytes} is the new {@link
+     * PageReference#expiredBytes} of the page that contains the offset, or -1 if the leader does not know it.
+     */
+    record AdvanceLogStart(PartitionId partitionId, int leaderEpoch, long logStartOffset, long expiredPageBytes)
+            implements ControllerRequest<Done> {}
+
+    record AllocateProducerIds() implements ControllerRequest<ProducerIdBlock> {}
+
+    /** Creates a topic. A count or factor of -1 selects the default; {@code assignments} is empty unless explicit. */
+    record CreateTopic(
+            String name,
+            int partitionCount,
+            int replicationFactor,
+            List<List<Integer>> assignments,
+            SortedMap<String, String> settings,
+            boolean validateOnly)
+            implements ControllerRequest<CreatedTopic> {}
+
+    record DeleteTopic(UUID topicId) implements ControllerRequest<Done> {}
+
+    /** Raises the partition count to {@code partitionCount}; {@code assignments} is empty unless explicit. */
+    record CreatePartitions(UUID topicId, int partitionCount, List<List<Integer>> assignments, boolean validateOnly)
+            implements ControllerRequest<Done> {}
+
+    /** Sets and removes settings; with {@code replaceAll}, removes every other explicit setting too. */
+    record AlterTopicSettings(
+            UUID topicId,
+            SortedMap<String, String> changedSettings,
+            List<String> removedSettings,
+            boolean replaceAll,
+            boolean validateOnly)
+            implements ControllerRequest<Done> {}
+
+    record ElectPreferredLeader(PartitionId partitionId) implements ControllerRequest<Done> {}
+
+    /** Starts a reassignment, or cancels the current one if {@code targetReplicas} is null. */
+    record ReassignPartition(
+            PartitionId partitionId, @Nullable List<Integer> targetReplicas) implements ControllerRequest<Done> {}
+
+    /** Resumes a read-only partition above every offset that it may have assigned, and returns the skipped offsets. */
+    record RecoverPartition(PartitionId partitionId) implements ControllerRequest<OffsetRange> {}
+}

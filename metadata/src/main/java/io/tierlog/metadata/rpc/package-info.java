@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.metadata.rpc;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,21 @@
+package io.tierlog.storage;
+
+import java.util.UUID;
+
+/** The data directory of one broker, after recovery. */
+public interface LocalStorage {
+    /** Returns the id that the directory got when it was first used. */
+    UUID getDirectoryId();
+
+    /** Returns whether recovery found that synced writes may be missing from the end of some log. */
+    boolean isDamaged();
+
+    /** Returns the logs of the partitions for which {@link PartitionId#getShardIndex} is {@code shardIndex}. */
+    LogStore getLogStore(int shardIndex);
+
+    /** Returns the bytes of all batches in all logs. Thread-safe. */
+    long getLogBytes();
+
+    /** Returns the bytes that the directory needs besides its batches: the WAL files and checkpoints. */
+    long getOverheadBytes();
+}

@@ -1,0 +1,35 @@
+package io.tierlog.storage;
+
+import io.tierlog.common.PartitionId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The replica logs of one shard, with their shared WAL and tail cache. Owned by the shard's event loop. */
+public interface LogStore {
+    /** Returns the existing logs in partition order. */
+    List<ReplicaLog> getLogs();
+
+    /** Returns the log of a partition, and creates an empty one if none exists. This costs no disk call and no sync. */
+    ReplicaLog openLog(PartitionId partitionId);
+
+    /**
+     * Returns whether batches of {@code sizeBytes} in all fit into the tail cache and the WAL now. An append requires it;
+     * the other changes of a log do not.
+     */
+    boolean hasAppendCapacity(int sizeBytes);
+
+    /** Runs {@code task} once, when space has been freed after {@link #hasAppendCapacity} returned false. */
+    void runWhenSpaceIsFreed(Runnable task);
+
+    /**
+     * Sets the minimum time between the starts of two WAL writes. With 0, a write starts at the end of the loop iteration
+     * or as soon as the previous one has completed.
+     */
+    void setSyncIntervalNanos(long intervalNanos);
+
+    /** Sets the cluster time, by which idle producers expire. */
+    void setClusterTimeMs(long clusterTimeMs);
+
+    /** Writes a checkpoint of everything appended so far, which shortens the next start-up. */
+    CompletableFuture<Void> writeCheckpoint();
+}

@@ -1,0 +1,30 @@
+package io.tierlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.OffsetRange;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking, verified reads of the batches that a segment file had when the reader was created. Thread-safe, and called
+ * from a {@link Worker}. Any call throws {@link IOException} if the file is damaged, which is also reported to the
+ * log's listener, or if the segment has been deleted or truncated since; the caller then looks the offset up again.
+ */
+public interface SegmentReader {
+    /** Returns the exclusive end offset of the readable batches. */
+    long getEndOffset();
+
+    /**
+     * Returns whole batches, from the one that contains {@code offset} on, with verified checksums, offsets and epoch: at
+     * least one, none at or above {@code limitOffset}, and otherwise at most {@code maxBytes}. The caller releases them.
+     */
+    ByteBuf readBatches(long offset, long limitOffset, int maxBytes) throws IOException;
+
+    /** Returns the first record in {@code range} with a timestamp at or after {@code timestamp}, or null. */
+    @Nullable
+    TimestampMatch findTimestamp(long timestamp, OffsetRange range) throws IOException;
+
+    /** Returns the first record with the highest timestamp in {@code range}, or null if it has no record. */
+    @Nullable
+    TimestampMatch findMaxTimestamp(OffsetRange range) throws IOException;
+}

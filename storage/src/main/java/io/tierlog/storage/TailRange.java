@@ -1,0 +1,14 @@
+package io.tierlog.storage;
+
+import io.netty.buffer.ByteBuf;
+
+/** Consecutive batches in the tail cache. Valid until the next call to any log of the shard. */
+public interface TailRange {
+    int getSizeBytes();
+
+    /** Returns the exclusive end offset of the last batch. */
+    long getEndOffset();
+
+    /** Appends the batches to {@code destination}. */
+    void copyTo(ByteBuf destination);
+}

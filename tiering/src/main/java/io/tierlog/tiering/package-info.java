@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering;
+
+import org.jspecify.annotations.NullMarked;
