@@ -23,7 +23,15 @@ public interface Disk {
         /** Writes that bypass the page cache; they are durable only after a sync. */
         WRITE_DIRECT,
         /** Writes that bypass the page cache and are durable when they return. */
-        WRITE_DIRECT_SYNCED
+        WRITE_DIRECT_SYNCED;
+
+        public boolean isWritable() {
+            return this != READ && this != READ_DIRECT;
+        }
+
+        public boolean isDirect() {
+            return this != READ && this != WRITE;
+        }
     }
 
     /** Opens a file; the read modes throw {@link NoSuchFileException} for a missing one. */
@@ -55,6 +63,27 @@ public interface Disk {
 
     /** Returns a zeroed buffer that is aligned for the direct modes. It is expensive: allocate once and reuse it. */
     ByteBuffer allocateAlignedBuffer(int sizeBytes);
+
+    /** For implementations: rejects a transfer in a direct mode that is not aligned to {@link #BLOCK_SIZE}. */
+    static void checkAlignment(Path path, long position, int length, long bufferOffset) {
+        if ((position | length | bufferOffset) % BLOCK_SIZE != 0) {
+            throw new IllegalArgumentException(
+                    "Direct I/O on path=%s is not aligned to %d bytes: position=%d, length=%d, bufferOffset=%d"
+                            .formatted(path, BLOCK_SIZE, position, length, bufferOffset));
+        }
+    }
+
+    /** Creates an absolute {@code directory} and its missing parents so that they survive a power loss. */
+    default void createDirectoriesDurably(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !exists(parent)) {
+            createDirectoriesDurably(parent);
+        }
+        createDirectories(directory);
+        if (parent != null) {
+            syncDirectory(parent);
+        }
+    }
 
     /** Returns the contents of a small file. */
     default byte[] readFile(Path path) throws IOException {

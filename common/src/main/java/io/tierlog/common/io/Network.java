@@ -2,6 +2,7 @@ package io.tierlog.common.io;
 
 import io.tierlog.common.Endpoint;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
@@ -9,6 +10,9 @@ import java.util.function.Function;
 public interface Network {
     /** The largest frame; a larger one closes the connection. */
     int MAX_FRAME_BYTES = 128 << 20;
+
+    /** The time within which a connection must be established. */
+    Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
 
     /** Accepts the connections to one service of a listener; {@code acceptor} and its handlers run on {@code loop}. */
     record Service(EventLoop loop, Function<Connection, ConnectionHandler> acceptor) {}

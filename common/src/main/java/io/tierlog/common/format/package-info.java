@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.common.format;
+
+import org.jspecify.annotations.NullMarked;

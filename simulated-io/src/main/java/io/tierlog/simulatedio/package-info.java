@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.simulatedio;
+
+import org.jspecify.annotations.NullMarked;
