@@ -1,0 +1,18 @@
+package io.tierlog.server.operator;
+
+import io.tierlog.broker.ReplicaStatus;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * The local state of one broker.
+ *
+ * @param diskTotalBytes the size of the file system that holds the data directory
+ * @param metrics the current value of every metric of the broker, by name; those of the object store among them
+ */
+public record BrokerDescription(
+        int brokerId,
+        long diskTotalBytes,
+        long diskUsableBytes,
+        List<ReplicaStatus> replicas,
+        SortedMap<String, Double> metrics) {}

@@ -1,0 +1,57 @@
+package io.tierlog.server.operator;
+
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.BrokerRegistration;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one broker's metadata describes it.
+ *
+ * @param controllerReachable whether the active controller confirmed the metadata; if false, it may be outdated
+ * @param brokers every registered broker, fenced ones included, in id order
+ * @param topics in name order, the internal offsets topic included
+ */
+public record ClusterDescription(
+        UUID clusterId,
+        int generation,
+        long clusterTimeMs,
+        int answeringBrokerId,
+        boolean controllerReachable,
+        List<BrokerEntry> brokers,
+        List<TopicEntry> topics) {
+
+    /** One broker; {@code address} is its Kafka listener. */
+    public record BrokerEntry(
+            int brokerId, Endpoint address, @Nullable String rack, BrokerRegistration.Status status) {}
+
+    /** One topic with its partitions in index order. */
+    public record TopicEntry(String name, UUID topicId, boolean internal, List<PartitionEntry> partitions) {}
+
+    /**
+     * One partition.
+     *
+     * @param leaderId -1 if there is no leader
+     * @param readOnly every copy of the tail is lost, and the leader serves only the remote history
+     * @param remoteEndOffset the exclusive end of the uploaded records
+     * @param remoteSizeBytes the size of the retained remote segments, as produced
+     * @param gaps the offsets that recovery has skipped
+     */
+    public record PartitionEntry(
+            int index,
+            int leaderId,
+            int leaderEpoch,
+            List<Integer> replicas,
+            List<Integer> isr,
+            List<Integer> eligibleReplicas,
+            List<Integer> addingReplicas,
+            List<Integer> removingReplicas,
+            int minIsrSize,
+            boolean readOnly,
+            long logStartOffset,
+            long remoteEndOffset,
+            long remoteSizeBytes,
+            List<OffsetRange> gaps) {}
+}

@@ -1,0 +1,30 @@
+package io.tierlog.server.operator;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tierlog.common.OffsetRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request of the operator API, whose response has the type {@code R}. The simple class name is the operation's name on
+ * the wire. To add an operation, add a record here and a
+ * case in the broker's handler.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "operation")
+public sealed interface OperatorRequest<R> {
+    /** Describes brokers and partitions from the metadata of the broker that answers. Any broker answers it. */
+    record DescribeCluster() implements OperatorRequest<ClusterDescription> {}
+
+    /** Describes the replicas, the disk and the metrics of the broker that answers. */
+    record DescribeBroker() implements OperatorRequest<BrokerDescription> {}
+
+    /**
+     * Uploads every committed record of the partitions that the answering broker leads.
+     *
+     * @param topic restricts the flush to one topic; null selects all topics
+     * @param stopWrites for a full stop: also refuses further writes for a minute, and records that everything is uploaded
+     */
+    record Flush(@Nullable String topic, boolean stopWrites, int timeoutMs) implements OperatorRequest<FlushResult> {}
+
+    /** Resumes a partition that has lost every copy of its tail, and returns the skipped offsets. Any broker answers it. */
+    record RecoverPartition(String topic, int partitionIndex) implements OperatorRequest<OffsetRange> {}
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.operator;
+
+import org.jspecify.annotations.NullMarked;
