@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.localstore;
+
+import org.jspecify.annotations.NullMarked;

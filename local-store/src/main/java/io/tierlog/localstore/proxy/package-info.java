@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.localstore.proxy;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,115 @@
+package io.tierlog.objectstore;
+
+import io.tierlog.objectstore.ObjectStore.MultipartUpload;
+import io.tierlog.objectstore.ObjectStoreException.Reason;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+
+/** Exercises every operation that a node needs on one small object, and names what the bucket refuses or lacks. */
+public final class BucketCheck {
+    /** The prefix of the probe objects. One remains only if its process was killed during the check. */
+    public static final String KEY_PREFIX = "bucket-check/";
+
+    private static final byte[] CONTENT = "Tierlog bucket check".getBytes(StandardCharsets.US_ASCII);
+
+    /**
+     * One failed check.
+     *
+     * @param permanent true if the store refused or lacks something, false if a later check may succeed unaided
+     */
+    public record Problem(boolean permanent, String message) {}
+
+    private final ObjectStore store;
+    private final String key;
+    private final List<Problem> problems = new ArrayList<>();
+
+    private BucketCheck(ObjectStore store, String key) {
+        this.store = store;
+        this.key = key;
+    }
+
+    /** Blocks until the check ends. Concurrent checks of one bucket need distinct values of {@code probeName}. */
+    public static List<Problem> findProblems(ObjectStore store, String probeName) {
+        BucketCheck check = new BucketCheck(store, KEY_PREFIX + probeName);
+        check.runSteps();
+        return List.copyOf(check.problems);
+    }
+
+    private void runSteps() {
+        if (!runStep(
+                "s3:PutObject",
+                () -> store.putObject(key, ByteBuffer.wrap(CONTENT)).join())) {
+            return;
+        }
+        runStep("s3:GetObject", this::checkRangedRead);
+        runStep("s3:PutObject", this::checkConditionalWrite);
+        runStep("s3:ListBucket", () -> store.listObjects(key, null).join());
+        runStep("s3:PutObject", this::checkMultipartUpload);
+        runStep("s3:DeleteObject", this::checkDeletion);
+    }
+
+    private void checkRangedRead() {
+        ByteBuffer range = ByteBuffer.allocate(CONTENT.length - 2);
+        store.getRange(key, 1, range).join();
+        if (!range.equals(ByteBuffer.wrap(CONTENT, 1, range.capacity()))) {
+            problems.add(new Problem(true, "A ranged GET of key=" + key + " returned other bytes than were written"));
+        }
+    }
+
+    private void checkConditionalWrite() {
+        if (store.putObjectIfAbsent(key, ByteBuffer.wrap(CONTENT)).join()) {
+            problems.add(new Problem(
+                    true,
+                    "The store ignores If-None-Match on PUT; restore needs conditional writes to claim a generation"));
+        }
+    }
+
+    private void checkMultipartUpload() {
+        MultipartUpload upload = store.createMultipartUpload(key).join();
+        runStep(
+                "s3:PutObject",
+                () -> store.uploadPart(upload, 1, ByteBuffer.wrap(CONTENT)).join());
+        Set<MultipartUpload> uploads = new LinkedHashSet<>(List.of(upload));
+        runStep(
+                "s3:ListBucketMultipartUploads",
+                () -> uploads.addAll(store.listMultipartUploads(key).join()));
+        runStep(
+                "s3:AbortMultipartUpload",
+                () -> uploads.forEach(open -> store.abortMultipartUpload(open).join()));
+    }
+
+    private void checkDeletion() {
+        if (!store.deleteObjects(List.of(key)).join().isEmpty()) {
+            problems.add(new Problem(
+                    true, "The store did not delete key=" + key + "; check the permission s3:DeleteObject"));
+        }
+    }
+
+    /** Returns whether {@code step} succeeded. */
+    private boolean runStep(String permission, Runnable step) {
+        try {
+            step.run();
+            return true;
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof ObjectStoreException cause)) {
+                throw failure;
+            }
+            problems.add(describeFailure(permission, cause.getReason(), String.valueOf(cause.getMessage())));
+            return false;
+        }
+    }
+
+    private static Problem describeFailure(String permission, Reason reason, String detail) {
+        return switch (reason) {
+            case ACCESS_DENIED ->
+                new Problem(true, "The credentials are invalid or lack the permission " + permission + ": " + detail);
+            case NOT_FOUND -> new Problem(true, "The bucket does not exist, or lost the probe object: " + detail);
+            case THROTTLED, TIMED_OUT, UNAVAILABLE -> new Problem(false, "The store is unavailable: " + detail);
+        };
+    }
+}

@@ -1,0 +1,142 @@
+package io.tierlog.objectstore.s3;
+
+import io.tierlog.common.Metrics;
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.objectstore.ObjectStoreException.Reason;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Runs each blocking SDK call on its own virtual thread with a timeout, and classifies and counts its failure. */
+final class S3CallExecutor implements AutoCloseable {
+    /** SDK requests, each of which must carry {@code timeout}. */
+    interface Call<T> {
+        T execute(S3Client client, AwsRequestOverrideConfiguration timeout) throws IOException;
+    }
+
+    private final S3Config config;
+    private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("object-store").factory());
+    private final LongAdder requestCount;
+    private final LongAdder errorCount;
+    private final LongAdder throttledCount;
+    private final LongAdder timeoutCount;
+    private final LongAdder inFlightCount = new LongAdder();
+    private volatile @Nullable StoreError lastError;
+    private volatile @Nullable S3Client client;
+
+    S3CallExecutor(S3Config config, Metrics metrics) {
+        this.config = config;
+        requestCount = metrics.createCounter("store_requests_total", "Object store calls.");
+        errorCount = metrics.createCounter("store_errors_total", "Failed object store calls.");
+        throttledCount = metrics.createCounter("store_throttled_total", "Object store calls that were throttled.");
+        timeoutCount = metrics.createCounter("store_timeouts_total", "Object store calls that timed out.");
+        metrics.registerGauge("store_requests_in_flight", "Object store calls in flight.", inFlightCount::doubleValue);
+    }
+
+    /** The future completes only after {@code call} has returned, so {@code call} no longer touches its buffers. */
+    <T> CompletableFuture<T> submitCall(String operation, String key, Duration timeout, Call<T> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        requestCount.increment();
+        try {
+            executor.execute(() -> {
+                try {
+                    result.complete(executeCall(timeout, call));
+                } catch (Throwable failure) {
+                    result.completeExceptionally(recordFailure(operation, key, failure));
+                }
+            });
+        } catch (RejectedExecutionException closed) {
+            result.completeExceptionally(recordFailure(operation, key, closed));
+        }
+        return result;
+    }
+
+    @Nullable
+    StoreError getLastError() {
+        return lastError;
+    }
+
+    ObjectStoreException recordFailure(String operation, String key, Throwable failure) {
+        Reason reason = classifyFailure(failure);
+        String message = "%s failed (bucket=%s, key=%s, reason=%s): %s"
+                .formatted(operation, config.bucket(), key, reason, describeFailure(failure));
+        errorCount.increment();
+        if (reason == Reason.THROTTLED) {
+            throttledCount.increment();
+        } else if (reason == Reason.TIMED_OUT) {
+            timeoutCount.increment();
+        }
+        lastError = new StoreError(System.currentTimeMillis(), reason, message);
+        return new ObjectStoreException(reason, message, failure);
+    }
+
+    /** Interrupts the calls in flight, which closes their sockets, and waits until their futures are complete. */
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        executor.close();
+        S3Client createdClient = client;
+        if (createdClient != null) {
+            createdClient.close();
+        }
+    }
+
+    private <T> T executeCall(Duration timeout, Call<T> call) throws IOException {
+        inFlightCount.increment();
+        try {
+            return call.execute(
+                    getClient(),
+                    AwsRequestOverrideConfiguration.builder()
+                            .apiCallTimeout(timeout)
+                            .build());
+        } finally {
+            inFlightCount.decrement();
+        }
+    }
+
+    /** The client is built by the first call: loading the SDK takes about a second, which must not delay start-up. */
+    private synchronized S3Client getClient() {
+        if (client == null) {
+            client = S3Clients.createClient(config);
+        }
+        return client;
+    }
+
+    private static Reason classifyFailure(Throwable failure) {
+        if (failure instanceof S3Exception response) {
+            return switch (response.statusCode()) {
+                case 404 -> Reason.NOT_FOUND;
+                case 401, 403 -> Reason.ACCESS_DENIED;
+                case 429, 503 -> Reason.THROTTLED;
+                default -> response.isThrottlingException() ? Reason.THROTTLED : Reason.UNAVAILABLE;
+            };
+        }
+        if (failure instanceof ApiCallTimeoutException || failure instanceof InterruptedIOException) {
+            return Reason.TIMED_OUT;
+        }
+        return failure.getCause() == null ? Reason.UNAVAILABLE : classifyFailure(failure.getCause());
+    }
+
+    private static String describeFailure(Throwable failure) {
+        if (failure instanceof S3Exception response && response.awsErrorDetails() != null) {
+            return "HTTP %d %s: %s"
+                    .formatted(
+                            response.statusCode(),
+                            response.awsErrorDetails().errorCode(),
+                            response.awsErrorDetails().errorMessage());
+        }
+        return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    }
+}

@@ -1,0 +1,321 @@
+package io.tierlog.objectstore.s3;
+
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.Metrics;
+import io.tierlog.objectstore.ObjectStore;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** An {@link ObjectStore} on Amazon S3 or a compatible service. Creating one sends no request. */
+public final class S3ObjectStore implements ObjectStore {
+    private static final int COPY_BUFFER_BYTES = 128 << 10;
+
+    /** Some services copy the whole object while they complete a multipart upload. */
+    private static final int COMPLETION_TIMEOUT_FACTOR = 12;
+
+    /** The body size assumed for a response whose size is unknown in advance: a small object or a listing. */
+    private static final int UNKNOWN_BODY_BYTES = 4 << 20;
+
+    private final S3Config config;
+    private final String bucket;
+    private final S3CallExecutor executor;
+    private final LongAdder uploadedBytes;
+    private final LongAdder downloadedBytes;
+
+    public S3ObjectStore(S3Config config, Metrics metrics) {
+        this.config = config;
+        bucket = config.bucket();
+        executor = new S3CallExecutor(config, metrics);
+        uploadedBytes = metrics.createCounter("store_uploaded_bytes_total", "Bytes written to the object store.");
+        downloadedBytes = metrics.createCounter("store_downloaded_bytes_total", "Bytes read from the object store.");
+    }
+
+    /** Returns the most recent failure, or null if no call has failed. */
+    public @Nullable StoreError getLastError() {
+        return executor.getLastError();
+    }
+
+    @Override
+    public CompletableFuture<Void> putObject(String key, ByteBuffer content) {
+        return writeObject(key, content.slice(), null).thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putObjectIfAbsent(String key, ByteBuffer content) {
+        return writeObject(key, content.slice(), "*");
+    }
+
+    @Override
+    public CompletableFuture<MultipartUpload> createMultipartUpload(String key) {
+        return executor.submitCall("CreateMultipartUpload", key, config.baseTimeout(), (client, timeout) -> {
+            String uploadId = client.createMultipartUpload(request -> request.bucket(bucket)
+                            .key(key)
+                            .checksumAlgorithm(ChecksumAlgorithm.CRC32_C)
+                            .overrideConfiguration(timeout))
+                    .uploadId();
+            return new MultipartUpload(key, requireField(uploadId, "UploadId"));
+        });
+    }
+
+    @Override
+    public CompletableFuture<UploadedPart> uploadPart(MultipartUpload upload, int partNumber, ByteBuffer content) {
+        ByteBuffer body = content.slice();
+        Duration callTimeout = config.computeTimeout(body.remaining());
+        return executor.submitCall("UploadPart", upload.key(), callTimeout, (client, timeout) -> {
+            int checksum = computeChecksum(body);
+            String entityTag = client.uploadPart(
+                            request -> request.bucket(bucket)
+                                    .key(upload.key())
+                                    .uploadId(upload.uploadId())
+                                    .partNumber(partNumber)
+                                    .checksumCRC32C(encodeChecksum(checksum))
+                                    .overrideConfiguration(timeout),
+                            createRequestBody(body))
+                    .eTag();
+            uploadedBytes.add(body.remaining());
+            return new UploadedPart(partNumber, requireField(entityTag, "ETag"), checksum);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> completeMultipartUpload(MultipartUpload upload, List<UploadedPart> parts) {
+        List<CompletedPart> completedParts = parts.stream()
+                .map(part -> CompletedPart.builder()
+                        .partNumber(part.partNumber())
+                        .eTag(part.entityTag())
+                        .checksumCRC32C(encodeChecksum(part.crc32c()))
+                        .build())
+                .toList();
+        Duration callTimeout = config.baseTimeout().multipliedBy(COMPLETION_TIMEOUT_FACTOR);
+        return executor.submitCall("CompleteMultipartUpload", upload.key(), callTimeout, (client, timeout) -> {
+            try {
+                // The status line precedes the outcome. The SDK throws on an error body, but not on an empty one.
+                String entityTag = client.completeMultipartUpload(request -> request.bucket(bucket)
+                                .key(upload.key())
+                                .uploadId(upload.uploadId())
+                                .multipartUpload(multipartUpload -> multipartUpload.parts(completedParts))
+                                .overrideConfiguration(timeout))
+                        .eTag();
+                requireField(entityTag, "ETag");
+            } catch (S3Exception failure) {
+                if (!hasErrorCode(failure, "NoSuchUpload")) {
+                    throw failure;
+                }
+                // Keys are never reused, so an existing object is the result of an earlier completion.
+                client.headObject(
+                        request -> request.bucket(bucket).key(upload.key()).overrideConfiguration(timeout));
+            }
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> abortMultipartUpload(MultipartUpload upload) {
+        return executor.submitCall("AbortMultipartUpload", upload.key(), config.baseTimeout(), (client, timeout) -> {
+            try {
+                client.abortMultipartUpload(request -> request.bucket(bucket)
+                        .key(upload.key())
+                        .uploadId(upload.uploadId())
+                        .overrideConfiguration(timeout));
+            } catch (S3Exception failure) {
+                if (!hasErrorCode(failure, "NoSuchUpload")) {
+                    throw failure;
+                }
+            }
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<MultipartUpload>> listMultipartUploads(String key) {
+        return executor.submitCall(
+                "ListMultipartUploads",
+                key,
+                config.baseTimeout(),
+                (client, timeout) -> client
+                        .listMultipartUploadsPaginator(
+                                request -> request.bucket(bucket).prefix(key).overrideConfiguration(timeout))
+                        .uploads()
+                        .stream()
+                        .filter(upload -> key.equals(upload.key()))
+                        .map(upload -> new MultipartUpload(key, upload.uploadId()))
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> getObject(String key) {
+        return executor.submitCall("GetObject", key, config.computeTimeout(UNKNOWN_BODY_BYTES), (client, timeout) -> {
+            byte[] content = client.getObjectAsBytes(
+                            request -> request.bucket(bucket).key(key).overrideConfiguration(timeout))
+                    .asByteArrayUnsafe();
+            downloadedBytes.add(content.length);
+            return content;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> getRange(String key, long position, ByteBuffer destination) {
+        ByteBuffer target = destination.slice();
+        if (!target.hasRemaining()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        String range = position + "-" + (position + target.remaining() - 1);
+        return executor.submitCall(
+                "GetObject",
+                key,
+                config.computeTimeout(target.remaining()),
+                // The timeout covers the body only if a response transformer reads it.
+                (client, timeout) -> client.getObject(
+                        request -> request.bucket(bucket)
+                                .key(key)
+                                .range("bytes=" + range)
+                                .overrideConfiguration(timeout),
+                        (response, body) -> {
+                            readRange(response, range, body, target.duplicate());
+                            return null;
+                        }));
+    }
+
+    @Override
+    public CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken) {
+        Duration callTimeout = config.computeTimeout(UNKNOWN_BODY_BYTES);
+        return executor.submitCall("ListObjectsV2", prefix, callTimeout, (client, timeout) -> {
+            ListObjectsV2Response response = client.listObjectsV2(request -> request.bucket(bucket)
+                    .prefix(prefix)
+                    .continuationToken(continuationToken)
+                    .overrideConfiguration(timeout));
+            // A response with an empty body must not be taken for an empty bucket.
+            boolean truncated = requireField(response.isTruncated(), "IsTruncated");
+            return new ObjectPage(
+                    response.contents().stream()
+                            .map(object -> new ObjectSummary(object.key(), object.size()))
+                            .toList(),
+                    truncated ? requireField(response.nextContinuationToken(), "NextContinuationToken") : null);
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        List<String> requestedKeys = List.copyOf(keys);
+        Duration callTimeout = config.computeTimeout(UNKNOWN_BODY_BYTES);
+        return executor.submitCall("DeleteObjects", requestedKeys.getFirst(), callTimeout, (client, timeout) -> {
+            List<ObjectIdentifier> identifiers = requestedKeys.stream()
+                    .map(key -> ObjectIdentifier.builder().key(key).build())
+                    .toList();
+            var response = client.deleteObjects(request -> request.bucket(bucket)
+                    .delete(delete -> delete.objects(identifiers))
+                    .overrideConfiguration(timeout));
+            // Only a key with its own positive result counts as deleted.
+            Set<String> remainingKeys = new LinkedHashSet<>(requestedKeys);
+            response.deleted().forEach(deleted -> remainingKeys.remove(deleted.key()));
+            for (S3Error error : response.errors()) {
+                if ("NoSuchKey".equals(error.code())) {
+                    remainingKeys.remove(error.key());
+                } else {
+                    executor.recordFailure(
+                            "DeleteObjects", error.key(), new IOException(error.code() + ": " + error.message()));
+                }
+            }
+            return List.copyOf(remainingKeys);
+        });
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+
+    /** Returns false if the precondition {@code ifNoneMatch} failed. A 409 is a failure: no writer has won yet. */
+    private CompletableFuture<Boolean> writeObject(String key, ByteBuffer body, @Nullable String ifNoneMatch) {
+        return executor.submitCall("PutObject", key, config.computeTimeout(body.remaining()), (client, timeout) -> {
+            try {
+                client.putObject(
+                        request -> request.bucket(bucket)
+                                .key(key)
+                                .ifNoneMatch(ifNoneMatch)
+                                .checksumCRC32C(encodeChecksum(computeChecksum(body)))
+                                .overrideConfiguration(timeout),
+                        createRequestBody(body));
+            } catch (S3Exception failure) {
+                if (ifNoneMatch != null && failure.statusCode() == 412) {
+                    return false;
+                }
+                throw failure;
+            }
+            uploadedBytes.add(body.remaining());
+            return true;
+        });
+    }
+
+    private void readRange(GetObjectResponse response, String range, InputStream body, ByteBuffer target)
+            throws IOException {
+        String contentRange = response.contentRange();
+        if (contentRange == null || !contentRange.startsWith("bytes " + range + "/")) {
+            throw new IOException("Requested range=%s, but received Content-Range=%s".formatted(range, contentRange));
+        }
+        byte[] copyBuffer = new byte[Math.min(COPY_BUFFER_BYTES, target.remaining())];
+        while (target.hasRemaining()) {
+            int byteCount = body.read(copyBuffer, 0, Math.min(copyBuffer.length, target.remaining()));
+            if (byteCount < 0) {
+                throw new EOFException("The response for range=%s lacks %d bytes".formatted(range, target.remaining()));
+            }
+            target.put(copyBuffer, 0, byteCount);
+            downloadedBytes.add(byteCount);
+        }
+    }
+
+    /** Streams from {@code body}; the SDK's own factory for buffers would copy all of it to the heap first. */
+    private static RequestBody createRequestBody(ByteBuffer body) {
+        return RequestBody.fromContentProvider(
+                () -> new ByteBufInputStream(Unpooled.wrappedBuffer(body)),
+                body.remaining(),
+                "application/octet-stream");
+    }
+
+    private static int computeChecksum(ByteBuffer body) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(body.duplicate());
+        return (int) checksum.getValue();
+    }
+
+    private static String encodeChecksum(int checksum) {
+        return Base64.getEncoder()
+                .encodeToString(
+                        ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
+    }
+
+    private static boolean hasErrorCode(S3Exception failure, String errorCode) {
+        return failure.awsErrorDetails() != null
+                && errorCode.equals(failure.awsErrorDetails().errorCode());
+    }
+
+    private static <T> T requireField(@Nullable T value, String fieldName) throws IOException {
+        if (value == null) {
+            throw new IOException("The response lacks the field " + fieldName);
+        }
+        return value;
+    }
+}

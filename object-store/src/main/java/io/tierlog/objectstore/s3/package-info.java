@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.objectstore.s3;
+
+import org.jspecify.annotations.NullMarked;
