@@ -25,6 +25,11 @@ final class S3CallExecutor implements AutoCloseable {
         T execute(S3Client client, AwsRequestOverrideConfiguration timeout) throws IOException;
     }
 
+    /** A {@link Call} without a result. */
+    interface Action {
+        void execute(S3Client client, AwsRequestOverrideConfiguration timeout) throws IOException;
+    }
+
     private final S3Config config;
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("object-store").factory());
@@ -61,6 +66,14 @@ final class S3CallExecutor implements AutoCloseable {
             result.completeExceptionally(recordFailure(operation, key, closed));
         }
         return result;
+    }
+
+    CompletableFuture<Void> submitAction(String operation, String key, Duration timeout, Action action) {
+        return submitCall(operation, key, timeout, (client, callTimeout) -> {
+                    action.execute(client, callTimeout);
+                    return true;
+                })
+                .thenAccept(_ -> {});
     }
 
     @Nullable

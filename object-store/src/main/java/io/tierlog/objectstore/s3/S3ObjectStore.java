@@ -107,7 +107,7 @@ public final class S3ObjectStore implements ObjectStore {
                         .build())
                 .toList();
         Duration callTimeout = config.baseTimeout().multipliedBy(COMPLETION_TIMEOUT_FACTOR);
-        return executor.submitCall("CompleteMultipartUpload", upload.key(), callTimeout, (client, timeout) -> {
+        return executor.submitAction("CompleteMultipartUpload", upload.key(), callTimeout, (client, timeout) -> {
             try {
                 // The status line precedes the outcome. The SDK throws on an error body, but not on an empty one.
                 String entityTag = client.completeMultipartUpload(request -> request.bucket(bucket)
@@ -125,13 +125,12 @@ public final class S3ObjectStore implements ObjectStore {
                 client.headObject(
                         request -> request.bucket(bucket).key(upload.key()).overrideConfiguration(timeout));
             }
-            return null;
         });
     }
 
     @Override
     public CompletableFuture<Void> abortMultipartUpload(MultipartUpload upload) {
-        return executor.submitCall("AbortMultipartUpload", upload.key(), config.baseTimeout(), (client, timeout) -> {
+        return executor.submitAction("AbortMultipartUpload", upload.key(), config.baseTimeout(), (client, timeout) -> {
             try {
                 client.abortMultipartUpload(request -> request.bucket(bucket)
                         .key(upload.key())
@@ -142,7 +141,6 @@ public final class S3ObjectStore implements ObjectStore {
                     throw failure;
                 }
             }
-            return null;
         });
     }
 
