@@ -1,0 +1,362 @@
+package io.tierlog.benchmark.load;
+
+import io.tierlog.benchmark.records.KeySpace;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The parameters of a {@link LoadGenerator}, set by command-line options or by the chained setters. A parameter that is
+ * not set has the workload's value. Do not change a configuration while its generator runs.
+ */
+public final class LoadConfig {
+    private static final int MIN_RECORD_BYTES = 40;
+    private static final int MAX_RECORD_BYTES = 16 << 20;
+    private static final int DEFAULT_MESSAGE_LIMIT_BYTES = 1_000_000;
+
+    private String bootstrapServers;
+
+    @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    private Workload workload;
+
+    @Option(names = "--topic", description = "Created if it does not exist. Default: a new name.")
+    private String topic = "load-" + Long.toHexString(new SplittableRandom().nextLong());
+
+    @Option(names = "--rate", description = "Records/s of all generators together; Infinity for a closed loop.")
+    private @Nullable Double rate;
+
+    @Option(names = "--partitions", description = "Partition count of the topic.")
+    private @Nullable Integer partitionCount;
+
+    @Option(names = "--replication-factor", description = "Default: ${DEFAULT-VALUE}.")
+    private int replicationFactor = 3;
+
+    @Option(
+            names = {"--producers", "--connections"},
+            description = "Fleet connections of all generators together, or stock producers of this generator.")
+    private @Nullable Integer producerCount;
+
+    @Option(names = "--keys", description = "Key count of stock producers. A fleet connection has one key.")
+    private @Nullable Integer keyCount;
+
+    @Option(names = "--skew", description = "Zipf exponent of the keys; 0 is uniform.")
+    private @Nullable Double skew;
+
+    @Option(names = "--record-bytes", description = "Mean value size; sizes vary by 20%%. Default: ${DEFAULT-VALUE}.")
+    private int recordBytes = 1000;
+
+    @Option(names = "--incompressible", description = "Send random bytes instead of JSON events.")
+    private boolean incompressible;
+
+    @Option(names = "--codec", description = "none, gzip, snappy, lz4 or zstd. Default: ${DEFAULT-VALUE}.")
+    private String codec = "none";
+
+    @Option(names = "--consumer-sets", description = "Each set reads every partition. Default: ${DEFAULT-VALUE}.")
+    private int consumerSetCount = 1;
+
+    @Option(names = "--consumers", description = "Consumers in a set. Default: ${DEFAULT-VALUE}.")
+    private int consumerCount = 4;
+
+    @Option(names = "--generator-index", description = "This generator's range of partitions, from 0.")
+    private int generatorIndex;
+
+    @Option(names = "--generator-count", description = "Generators that share --topic. Default: ${DEFAULT-VALUE}.")
+    private int generatorCount = 1;
+
+    @Option(
+            names = "--producers-own-partitions",
+            description = "Divide partitions, instead of keys, among the stock producers.")
+    private boolean producersOwnPartitions;
+
+    @Option(names = "--topic-config", paramLabel = "KEY=VALUE", description = "Overrides a setting of the new topic.")
+    private Map<String, String> topicOverrides = new LinkedHashMap<>();
+
+    @Option(names = "--client-property", paramLabel = "KEY=VALUE", description = "A property for every client.")
+    private Map<String, String> clientProperties = new LinkedHashMap<>();
+
+    @Option(
+            names = "--drain-timeout-seconds",
+            description = "Limit on start-up, and on the wait for records in flight. Default: ${DEFAULT-VALUE}.")
+    private long drainTimeoutSeconds = 120;
+
+    public LoadConfig(String bootstrapServers, Workload workload) {
+        this.bootstrapServers = bootstrapServers;
+        this.workload = workload;
+    }
+
+    @Option(
+            names = "--client-config",
+            paramLabel = "FILE",
+            description = "A properties file for every client, such as for TLS and SASL.")
+    void loadClientProperties(Path file) throws IOException {
+        Utils.propsToStringMap(Utils.loadProps(file.toString())).forEach(clientProperties::putIfAbsent);
+    }
+
+    public LoadConfig setBootstrapServers(String bootstrapServers) {
+        this.bootstrapServers = bootstrapServers;
+        return this;
+    }
+
+    public LoadConfig setTopic(String topic) {
+        this.topic = topic;
+        return this;
+    }
+
+    public LoadConfig setRate(double rate) {
+        this.rate = rate;
+        return this;
+    }
+
+    public LoadConfig setPartitionCount(int partitionCount) {
+        this.partitionCount = partitionCount;
+        return this;
+    }
+
+    public LoadConfig setReplicationFactor(int replicationFactor) {
+        this.replicationFactor = replicationFactor;
+        return this;
+    }
+
+    public LoadConfig setProducerCount(int producerCount) {
+        this.producerCount = producerCount;
+        return this;
+    }
+
+    public LoadConfig setKeyCount(int keyCount) {
+        this.keyCount = keyCount;
+        return this;
+    }
+
+    public LoadConfig setSkew(double skew) {
+        this.skew = skew;
+        return this;
+    }
+
+    public LoadConfig setRecordBytes(int recordBytes) {
+        this.recordBytes = recordBytes;
+        return this;
+    }
+
+    public LoadConfig setIncompressible(boolean incompressible) {
+        this.incompressible = incompressible;
+        return this;
+    }
+
+    public LoadConfig setCodec(String codec) {
+        this.codec = codec;
+        return this;
+    }
+
+    public LoadConfig setConsumerSetCount(int consumerSetCount) {
+        this.consumerSetCount = consumerSetCount;
+        return this;
+    }
+
+    public LoadConfig setConsumerCount(int consumerCount) {
+        this.consumerCount = consumerCount;
+        return this;
+    }
+
+    public LoadConfig setTopicConfig(String key, String value) {
+        topicOverrides.put(key, value);
+        return this;
+    }
+
+    /** Sets a topic setting unless it is set already. */
+    public LoadConfig setDefaultTopicConfig(String key, String value) {
+        topicOverrides.putIfAbsent(key, value);
+        return this;
+    }
+
+    public LoadConfig setClientProperty(String key, String value) {
+        clientProperties.put(key, value);
+        return this;
+    }
+
+    public LoadConfig setDrainTimeout(Duration drainTimeout) {
+        drainTimeoutSeconds = drainTimeout.toSeconds();
+        return this;
+    }
+
+    public String getBootstrapServers() {
+        return bootstrapServers;
+    }
+
+    public Workload getWorkload() {
+        return workload;
+    }
+
+    public String getTopic() {
+        return topic;
+    }
+
+    public int getReplicationFactor() {
+        return replicationFactor;
+    }
+
+    public int getRecordBytes() {
+        return recordBytes;
+    }
+
+    public boolean isIncompressible() {
+        return incompressible;
+    }
+
+    public String getCodec() {
+        return codec;
+    }
+
+    public int getConsumerSetCount() {
+        return consumerSetCount;
+    }
+
+    public int getConsumerCount() {
+        return consumerCount;
+    }
+
+    public int getGeneratorCount() {
+        return generatorCount;
+    }
+
+    public double getRate() {
+        return Objects.requireNonNullElse(rate, workload.rate);
+    }
+
+    public int getPartitionCount() {
+        return Objects.requireNonNullElse(partitionCount, workload.partitionCount);
+    }
+
+    public Duration getDrainTimeout() {
+        return Duration.ofSeconds(drainTimeoutSeconds);
+    }
+
+    int getProducerCount() {
+        return Objects.requireNonNullElse(producerCount, workload.producerType.producerCount);
+    }
+
+    boolean isFleet() {
+        return workload.producerType == Workload.ProducerType.FLEET;
+    }
+
+    boolean doProducersOwnPartitions() {
+        return producersOwnPartitions;
+    }
+
+    KeySpace createKeySpace() {
+        int count =
+                isFleet() ? getProducerCount() : Objects.requireNonNullElse(keyCount, workload.producerType.keyCount);
+        return new KeySpace(count, Objects.requireNonNullElse(skew, workload.producerType.skew), getPartitionCount());
+    }
+
+    /** Returns whether {@code index}, one of {@code count} partitions or jobs, is in this generator's range. */
+    public boolean ownsIndex(int index, int count) {
+        return (long) index * generatorCount / count == generatorIndex;
+    }
+
+    List<TopicPartition> getOwnedPartitions() {
+        return IntStream.range(0, getPartitionCount())
+                .filter(partition -> ownsIndex(partition, getPartitionCount()))
+                .mapToObj(partition -> new TopicPartition(topic, partition))
+                .toList();
+    }
+
+    public Map<String, String> getTopicConfig() {
+        Map<String, String> settings = new LinkedHashMap<>();
+        settings.put("min.insync.replicas", String.valueOf(Math.min(2, replicationFactor)));
+        settings.put("remote.storage.enable", "true");
+        settings.put(
+                "segment.bytes", String.valueOf((workload.producerType == Workload.ProducerType.BULK ? 64 : 32) << 20));
+        settings.put("segment.ms", "300000");
+        settings.put("segment.jitter.ms", topicOverrides.getOrDefault("segment.ms", "300000"));
+        settings.put("local.retention.ms", "10000");
+        if (getMaxMessageBytes() > DEFAULT_MESSAGE_LIMIT_BYTES) {
+            settings.put("max.message.bytes", String.valueOf(getMaxMessageBytes()));
+        }
+        settings.putAll(topicOverrides);
+        return settings;
+    }
+
+    long getSegmentBytes() {
+        return Long.parseLong(Objects.requireNonNull(getTopicConfig().get("segment.bytes")));
+    }
+
+    public Map<String, Object> getClientProperties() {
+        Map<String, Object> properties = new HashMap<>();
+        properties.put("bootstrap.servers", bootstrapServers);
+        properties.put("enable.metrics.push", "false");
+        properties.putAll(clientProperties);
+        return properties;
+    }
+
+    /** Producers retry without a time limit, so that every record has a known outcome. */
+    public Map<String, Object> getProducerProperties(boolean largeBatches) {
+        Map<String, Object> properties = getClientProperties();
+        properties.putIfAbsent("acks", "all");
+        properties.putIfAbsent("enable.idempotence", "true");
+        properties.putIfAbsent("compression.type", codec);
+        properties.putIfAbsent("delivery.timeout.ms", Integer.MAX_VALUE);
+        properties.putIfAbsent("max.block.ms", Integer.MAX_VALUE);
+        properties.putIfAbsent("linger.ms", 5);
+        if (getMaxMessageBytes() > DEFAULT_MESSAGE_LIMIT_BYTES) {
+            properties.putIfAbsent("max.request.size", getMaxMessageBytes());
+        }
+        if (largeBatches) {
+            properties.putIfAbsent("batch.size", 256 << 10);
+        } else {
+            properties.putIfAbsent("max.in.flight.requests.per.connection", 1);
+        }
+        return properties;
+    }
+
+    /** Returns a consumer without a group, for which an out-of-range offset is an error. */
+    public KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
+        Map<String, Object> properties = getClientProperties();
+        properties.put("auto.offset.reset", "none");
+        properties.put("allow.auto.create.topics", "false");
+        return new KafkaConsumer<>(properties, new ByteBufferDeserializer(), new ByteBufferDeserializer());
+    }
+
+    /** Throws {@link IllegalArgumentException} if a parameter is out of range. */
+    public void validateParameters() {
+        requireRange("rate", getRate(), 0.001, Double.POSITIVE_INFINITY);
+        requireRange("partitions", getPartitionCount(), 1, 1_000_000);
+        requireRange("replication-factor", replicationFactor, 1, Short.MAX_VALUE);
+        requireRange("producers", getProducerCount(), 1, 1_000_000);
+        requireRange("keys", Objects.requireNonNullElse(keyCount, 1), 1, 10_000_000);
+        requireRange("skew", Objects.requireNonNullElse(skew, 0.0), 0, 10);
+        requireRange("record-bytes", recordBytes, MIN_RECORD_BYTES, MAX_RECORD_BYTES);
+        requireRange("consumer-sets", consumerSetCount, 1, 1000);
+        requireRange("consumers", consumerCount, 1, 1000);
+        requireRange("generator-count", generatorCount, 1, getPartitionCount());
+        requireRange("generator-index", generatorIndex, 0, generatorCount - 1);
+        Compression.of(codec);
+        if (isFleet() && Double.isInfinite(getRate())) {
+            throw new IllegalArgumentException("The fleet workload needs a finite rate");
+        }
+    }
+
+    public static void requireRange(String name, double value, double minimum, double maximum) {
+        if (!(value >= minimum && value <= maximum)) {
+            throw new IllegalArgumentException("%s=%s is outside [%s, %s]".formatted(name, value, minimum, maximum));
+        }
+    }
+
+    private int getMaxMessageBytes() {
+        return recordBytes * 2;
+    }
+}

@@ -1,0 +1,89 @@
+package io.tierlog.benchmark.load;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+
+/** Creates topics and reads their offsets. Thread-safe. */
+public final class TopicAdmin implements AutoCloseable {
+    private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
+    private static final int CALL_TIMEOUT_MS = 10_000;
+
+    private final Admin admin;
+
+    public TopicAdmin(LoadConfig config) {
+        admin = Admin.create(config.getClientProperties());
+    }
+
+    /** Creates the topic, unless it exists. */
+    public void createTopic(String topic, int partitionCount, int replicationFactor, Map<String, String> settings)
+            throws InterruptedException {
+        NewTopic newTopic = new NewTopic(topic, partitionCount, (short) replicationFactor).configs(settings);
+        try {
+            admin.createTopics(List.of(newTopic)).all().get();
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof TopicExistsException)) {
+                throw new IllegalStateException("Cannot create topic=%s: %s".formatted(topic, e.getCause()), e);
+            }
+        }
+    }
+
+    /** Returns the offsets as soon as every leader answers. */
+    public Map<TopicPartition, Long> waitForOffsets(List<TopicPartition> partitions, OffsetSpec spec, Duration timeout)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return listOffsets(partitions, spec);
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof RetriableException)
+                        || System.nanoTime() - startNanos > timeout.toNanos()) {
+                    throw new IllegalStateException(
+                            "ListOffsets failed for topic=%s: %s"
+                                    .formatted(partitions.getFirst().topic(), e.getCause()),
+                            e);
+                }
+                Thread.sleep(RETRY_BACKOFF);
+            }
+        }
+    }
+
+    Map<TopicPartition, Long> listOffsets(List<TopicPartition> partitions, OffsetSpec spec)
+            throws InterruptedException, ExecutionException {
+        Map<TopicPartition, OffsetSpec> request =
+                partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> spec));
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        admin.listOffsets(request, new ListOffsetsOptions().timeoutMs(CALL_TIMEOUT_MS))
+                .all()
+                .get()
+                .forEach((partition, result) -> offsets.put(partition, result.offset()));
+        return offsets;
+    }
+
+    /** Returns whether every replica of the topics is in sync; false if the cluster does not answer. */
+    public boolean areReplicasInSync(List<String> topics) throws InterruptedException {
+        try {
+            return admin.describeTopics(topics).allTopicNames().get().values().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .allMatch(partition ->
+                            partition.isr().size() == partition.replicas().size());
+        } catch (ExecutionException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+}

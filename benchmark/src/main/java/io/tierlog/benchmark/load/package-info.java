@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.load;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.measure;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.records;
+
+import org.jspecify.annotations.NullMarked;

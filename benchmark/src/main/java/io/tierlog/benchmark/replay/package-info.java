@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.replay;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.report;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,22 @@
+package io.tierlog.benchmark.run;
+
+import io.tierlog.benchmark.measure.LoadResult;
+import java.util.Map;
+
+/** Observes, or disturbs, the cluster during the measured part of each step. */
+public interface StepObserver {
+    StepObserver NONE = new StepObserver() {
+        @Override
+        public void beginMeasurement() {}
+
+        @Override
+        public Map<String, Double> endMeasurement(LoadResult load) {
+            return Map.of();
+        }
+    };
+
+    void beginMeasurement();
+
+    /** Returns further metrics by name. It is called before the records in flight are drained. */
+    Map<String, Double> endMeasurement(LoadResult load) throws InterruptedException;
+}

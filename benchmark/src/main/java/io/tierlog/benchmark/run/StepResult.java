@@ -1,0 +1,68 @@
+package io.tierlog.benchmark.run;
+
+import io.tierlog.benchmark.measure.Latency;
+import io.tierlog.benchmark.measure.LoadResult;
+import io.tierlog.benchmark.replay.ReplayResult;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The measurements at one rate.
+ *
+ * @param offeredRate records/s of all generators; infinite for a closed loop
+ * @param windows the latency of each measured window
+ * @param clusterMetrics what the {@link StepObserver} measured
+ */
+public record StepResult(
+        double offeredRate,
+        double latencyLimitMs,
+        int requiredWindowCount,
+        List<Latency> windows,
+        LoadResult load,
+        ReplayResult replay,
+        Map<String, Double> clusterMetrics) {
+
+    public enum Verdict {
+        PASS,
+        /** Too few windows met the latency limit. A closed loop has no such limit. */
+        SLOW,
+        /** The upload backlog grew. */
+        UPLOAD_LAG,
+        /** Verification failed. */
+        VOID
+    }
+
+    public Verdict getVerdict() {
+        if (!listViolations().isEmpty()) {
+            return Verdict.VOID;
+        }
+        long passingCount = windows.stream()
+                .filter(window -> window.count() > 0 && window.p99Ms() <= latencyLimitMs)
+                .count();
+        if (Double.isFinite(offeredRate) && passingCount < requiredWindowCount) {
+            return Verdict.SLOW;
+        }
+        return load.uploadLag().growing() ? Verdict.UPLOAD_LAG : Verdict.PASS;
+    }
+
+    public List<String> listViolations() {
+        return Stream.concat(load.violations().stream(), replay.violations().stream())
+                .toList();
+    }
+
+    StepResult mergeWith(StepResult other) {
+        if (offeredRate != other.offeredRate) {
+            throw new IllegalArgumentException(
+                    "Cannot merge offeredRate=%s with offeredRate=%s".formatted(offeredRate, other.offeredRate));
+        }
+        return new StepResult(
+                offeredRate,
+                latencyLimitMs,
+                requiredWindowCount,
+                Latency.mergeLists(windows, other.windows),
+                load.mergeWith(other.load),
+                replay.mergeWith(other.replay),
+                clusterMetrics);
+    }
+}

@@ -1,0 +1,139 @@
+package io.tierlog.benchmark.run;
+
+import io.tierlog.benchmark.load.LoadConfig;
+import io.tierlog.benchmark.load.LoadGenerator;
+import io.tierlog.benchmark.measure.Latency;
+import io.tierlog.benchmark.measure.Timeline;
+import io.tierlog.benchmark.replay.ReplayConfig;
+import io.tierlog.benchmark.replay.ReplayLoad;
+import io.tierlog.benchmark.replay.ReplayResult;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalDouble;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a workload at one rate, at a list of rates or as a highest-rate search, with one topic and one set of clients. */
+public final class WorkloadRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkloadRunner.class);
+    private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(2);
+    private static final int OVERLOAD_SECONDS = 8;
+
+    private final LoadConfig loadConfig;
+    private final ReplayConfig replayConfig;
+    private final MethodConfig method;
+    private final StepObserver observer;
+
+    public WorkloadRunner(
+            LoadConfig loadConfig, ReplayConfig replayConfig, MethodConfig method, StepObserver observer) {
+        this.loadConfig = loadConfig;
+        this.replayConfig = replayConfig;
+        this.method = method;
+        this.observer = observer;
+    }
+
+    /** Connects the clients, and sends nothing before {@code startTime}. A void step ends the run. */
+    public RunResult runWorkload(String system, Instant startTime) throws InterruptedException {
+        method.validateParameters(loadConfig);
+        List<StepResult> steps = new ArrayList<>();
+        try (ReplayLoad replay = ReplayLoad.start(loadConfig, replayConfig);
+                LoadGenerator generator = LoadGenerator.connect(loadConfig)) {
+            Thread.sleep(Duration.between(Instant.now(), startTime));
+            RateSearch search = new RateSearch(method.precision);
+            OptionalDouble rate =
+                    OptionalDouble.of(method.rates.isEmpty() ? loadConfig.getRate() : method.rates.getFirst());
+            while (rate.isPresent()) {
+                StepResult step = runStep(
+                        generator,
+                        replay,
+                        rate.getAsDouble(),
+                        steps.isEmpty() ? method.warmUpSeconds : method.settleSeconds);
+                steps.add(step);
+                LOG.info(
+                        "{}: offeredRate={}, verdict={}, {}",
+                        system,
+                        String.format(Locale.ROOT, "%.0f", step.offeredRate()),
+                        step.getVerdict(),
+                        step.load().latency());
+                rate = chooseNextRate(search, steps, generator.getTimeline().getCurrentSecond());
+            }
+        }
+        return new RunResult(system, loadConfig.getWorkload().toString(), method.search, List.copyOf(steps));
+    }
+
+    private OptionalDouble chooseNextRate(RateSearch search, List<StepResult> steps, int elapsedSeconds) {
+        StepResult last = steps.getLast();
+        if (last.getVerdict() == StepResult.Verdict.VOID) {
+            return OptionalDouble.empty();
+        }
+        if (!method.search) {
+            return steps.size() < method.rates.size()
+                    ? OptionalDouble.of(method.rates.get(steps.size()))
+                    : OptionalDouble.empty();
+        }
+        if (elapsedSeconds > method.timeLimitSeconds) {
+            LOG.warn(
+                    "The search stops early: elapsedSeconds={} exceeds time-limit-seconds={}",
+                    elapsedSeconds,
+                    method.timeLimitSeconds);
+            return OptionalDouble.empty();
+        }
+        return search.recordOutcome(last.offeredRate(), last.getVerdict() == StepResult.Verdict.PASS);
+    }
+
+    private StepResult runStep(LoadGenerator generator, ReplayLoad replay, double rate, int warmUpSeconds)
+            throws InterruptedException {
+        Timeline timeline = generator.getTimeline();
+        generator.setRate(rate);
+        int startSecond = timeline.getCurrentSecond() + 1 + warmUpSeconds;
+        timeline.waitUntilSecond(startSecond);
+        replay.beginMeasurement();
+        observer.beginMeasurement();
+        int endSecond = startSecond;
+        do {
+            timeline.waitUntilSecond(++endSecond);
+        } while (endSecond < startSecond + method.getDurationSeconds()
+                && generator.getViolations().isEmpty()
+                && !(method.search && isDecided(timeline, rate, startSecond, endSecond)));
+        ReplayResult replayResult = replay.getResult();
+        Map<String, Double> clusterMetrics =
+                observer.endMeasurement(timeline.getResult(startSecond, endSecond, List.of()));
+        generator.drainRecords(BACKLOG_TIMEOUT);
+        return new StepResult(
+                rate,
+                method.latencyLimitMs,
+                method.getRequiredWindowCount(),
+                timeline.getLatencies(startSecond, endSecond, method.windowSeconds),
+                timeline.getResult(startSecond, endSecond, generator.getViolations()),
+                replayResult,
+                clusterMetrics);
+    }
+
+    /**
+     * Returns whether the remaining windows cannot change the verdict, or the cluster is overloaded. It sees only the
+     * records delivered so far; the verdict itself is computed after the drain.
+     */
+    private boolean isDecided(Timeline timeline, double rate, int startSecond, int currentSecond) {
+        double recordsPerSecond = rate * loadConfig.getConsumerSetCount();
+        int elapsedSeconds = currentSecond - startSecond;
+        // Overload: less than half of the recently scheduled records were delivered at all.
+        if (elapsedSeconds >= OVERLOAD_SECONDS
+                && timeline.getLatency(currentSecond - OVERLOAD_SECONDS, currentSecond)
+                                .count()
+                        < recordsPerSecond * OVERLOAD_SECONDS / 2) {
+            return true;
+        }
+        List<Latency> windows = timeline.getLatencies(startSecond, currentSecond, method.windowSeconds);
+        long failedCount = windows.stream()
+                .filter(window ->
+                        window.countAbove(method.latencyLimitMs) > 0.01 * recordsPerSecond * method.windowSeconds)
+                .count();
+        boolean windowEnded = elapsedSeconds % method.windowSeconds == 0;
+        return failedCount > method.getWindowCount() - method.getRequiredWindowCount()
+                || (windowEnded && windows.size() - failedCount >= method.getRequiredWindowCount());
+    }
+}

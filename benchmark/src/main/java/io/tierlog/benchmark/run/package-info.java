@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.run;
+
+import org.jspecify.annotations.NullMarked;

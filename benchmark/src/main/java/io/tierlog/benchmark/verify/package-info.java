@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.verify;
+
+import org.jspecify.annotations.NullMarked;
