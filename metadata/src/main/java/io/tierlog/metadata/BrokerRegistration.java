@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  * One start of a broker.
  *
  * @param brokerEpoch increases with every registration
+ * @param startId identifies the process, so that a repeated registration changes nothing
  * @param directoryId identifies the data directory; an erased directory gets a new one
  */
 public record BrokerRegistration(
         int brokerId,
         long brokerEpoch,
+        UUID startId,
         UUID directoryId,
         Endpoint clientAddress,
         Endpoint replicationAddress,
@@ -27,5 +29,18 @@ public record BrokerRegistration(
         STOPPING,
         /** Silent or disconnected. It becomes active again with its next heartbeat. */
         FENCED
+    }
+
+    public BrokerRegistration withStatus(Status newStatus) {
+        return new BrokerRegistration(
+                brokerId,
+                brokerEpoch,
+                startId,
+                directoryId,
+                clientAddress,
+                replicationAddress,
+                rack,
+                shardCount,
+                newStatus);
     }
 }

@@ -1,7 +1,11 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.access.AccessControl;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -11,6 +15,7 @@ import org.pcollections.TreePMap;
  *
  * @param generation increases with each restore from the bucket
  * @param clusterTimeMs the time by which retention measures age; it never decreases
+ * @param unpublishedGaps the partitions that stay read-only until a snapshot with their newest gap is in the bucket
  */
 public record MetadataImage(
         UUID clusterId,
@@ -19,7 +24,54 @@ public record MetadataImage(
         long clusterTimeMs,
         TreePMap<Integer, BrokerRegistration> brokers,
         TreePMap<UUID, Topic> topics,
-        TreePMap<String, UUID> topicIdsByName) {
+        TreePMap<String, UUID> topicIdsByName,
+        long nextProducerId,
+        DeletionQueue deletionQueue,
+        TreePMap<PartitionId, UnpublishedGap> unpublishedGaps,
+        AccessControl accessControl) {
+
+    /** The state before the first entry. */
+    public static final MetadataImage EMPTY = new MetadataImage(
+            new UUID(0, 0),
+            0,
+            MetadataPosition.NONE,
+            0,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            0,
+            DeletionQueue.EMPTY,
+            TreePMap.empty(),
+            AccessControl.EMPTY);
+
+    /** Offsets that recovery skipped, and the index of the entry that recorded them. */
+    public record UnpublishedGap(OffsetRange offsets, long index) {}
+
+    /** Returns the image after the entry at {@code entryPosition}. The cost depends on the records, not on the image. */
+    public MetadataImage applyEntry(MetadataPosition entryPosition, List<MetadataRecord> records) {
+        ImageBuilder builder = new ImageBuilder(this, entryPosition);
+        records.forEach(builder::applyRecord);
+        return builder.buildImage();
+    }
+
+    public boolean isFormatted() {
+        return !clusterId.equals(EMPTY.clusterId);
+    }
+
+    public boolean isBrokerActive(int brokerId) {
+        BrokerRegistration broker = brokers.get(brokerId);
+        return broker != null && broker.status() == BrokerRegistration.Status.ACTIVE;
+    }
+
+    /** Visits every partition, in the order of the ids. */
+    public void forEachPartition(BiConsumer<PartitionId, Partition> visitor) {
+        for (Topic topic : topics.values()) {
+            int index = 0;
+            for (Partition partition : topic.partitions()) {
+                visitor.accept(new PartitionId(topic.topicId(), index++), partition);
+            }
+        }
+    }
 
     public @Nullable BrokerRegistration getBroker(int brokerId) {
         return brokers.get(brokerId);

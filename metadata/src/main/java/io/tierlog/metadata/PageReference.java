@@ -19,4 +19,24 @@ public record PageReference(
         long maxTimestamp,
         long firstCommitTimeMs,
         long lastCommitTimeMs,
-        int checksum) {}
+        int checksum) {
+    /** Returns the fields that determine the object's key. */
+    public OpenUpload toUpload() {
+        return new OpenUpload(OpenUpload.Kind.MANIFEST_PAGE, pageId, uploaderEpoch, startOffset);
+    }
+
+    public PageReference withExpiredBytes(long newExpiredBytes) {
+        return new PageReference(
+                pageId,
+                uploaderEpoch,
+                startOffset,
+                endOffset,
+                segmentCount,
+                sizeBytes,
+                newExpiredBytes,
+                maxTimestamp,
+                firstCommitTimeMs,
+                lastCommitTimeMs,
+                checksum);
+    }
+}

@@ -44,4 +44,28 @@ public record PartitionState(
     public boolean hasWritableLeader() {
         return leaderId != NO_LEADER && !readOnly;
     }
+
+    /** Returns the minimum ISR size that the leader proposes: the topic's setting, limited to the established replicas. */
+    public int getEffectiveMinIsrSize(TopicConfig config) {
+        return Math.min(config.minIsrSize(), getReplicationFactor());
+    }
+
+    /** Returns the number of replicas without those that a reassignment is adding. */
+    public int getReplicationFactor() {
+        return replicas.size() - addingReplicas.size();
+    }
+
+    public boolean isReassigning() {
+        return !addingReplicas.isEmpty() || !removingReplicas.isEmpty();
+    }
+
+    /** Returns the generation in which {@code leaderEpoch} was assigned. */
+    public static int getGeneration(int leaderEpoch) {
+        return leaderEpoch >>> EPOCH_COUNTER_BITS;
+    }
+
+    /** Returns the lowest leader epoch of {@code generation}. */
+    public static int getFirstLeaderEpoch(int generation) {
+        return generation << EPOCH_COUNTER_BITS;
+    }
 }

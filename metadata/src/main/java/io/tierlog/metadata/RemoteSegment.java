@@ -23,4 +23,24 @@ public record RemoteSegment(
         long checksum,
         long objectSizeBytes,
         int footerSizeBytes,
-        long commitTimeMs) {}
+        long commitTimeMs) {
+    /** Returns the fields that determine the object's key. */
+    public OpenUpload toUpload() {
+        return new OpenUpload(OpenUpload.Kind.SEGMENT, segmentId, uploaderEpoch, startOffset);
+    }
+
+    public RemoteSegment withCommitTime(long timeMs) {
+        return new RemoteSegment(
+                segmentId,
+                uploaderEpoch,
+                startOffset,
+                endOffset,
+                dataEpoch,
+                sizeBytes,
+                maxTimestamp,
+                checksum,
+                objectSizeBytes,
+                footerSizeBytes,
+                timeMs);
+    }
+}

@@ -15,4 +15,14 @@ public record Topic(UUID topicId, String name, TopicConfig config, List<Partitio
     public boolean isInternal() {
         return name.equals(OFFSETS_TOPIC_NAME);
     }
+
+    /** Returns the replication factor of the first partition, which new partitions get too. */
+    public int getReplicationFactor() {
+        return partitions.getFirst().state().getReplicationFactor();
+    }
+
+    /** Returns every setting with its value, in the order of the names. */
+    public List<SettingDescription> describeSettings() {
+        return config.describeSettings(getReplicationFactor());
+    }
 }

@@ -1,5 +1,7 @@
 package io.tierlog.metadata;
 
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 
 /**
@@ -22,4 +24,18 @@ public record TopicConfig(
         boolean useLogAppendTime) {
     /** The upper limit of {@code max.message.bytes}. */
     public static final int MAX_MESSAGE_BYTES_LIMIT = 32 << 20;
+
+    /**
+     * Validates {@code settings} and applies the defaults.
+     *
+     * @throws io.tierlog.common.RequestException with {@code INVALID_CONFIG} and a message that names the value
+     */
+    public static TopicConfig parseSettings(Map<String, String> settings) {
+        return TopicSettings.parseSettings(settings);
+    }
+
+    /** Returns every setting with its value, in the order of the names, for a topic with {@code replicationFactor}. */
+    public List<SettingDescription> describeSettings(int replicationFactor) {
+        return TopicSettings.describeSettings(this, replicationFactor);
+    }
 }

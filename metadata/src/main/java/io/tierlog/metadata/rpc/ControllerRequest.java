@@ -6,6 +6,10 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.QuotaEntity;
+import io.tierlog.metadata.access.ScramCredential;
+import io.tierlog.metadata.access.ScramIdentity;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -115,6 +119,27 @@ public sealed interface ControllerRequest<R> {
     record ReassignPartition(
             PartitionId partitionId, @Nullable List<Integer> targetReplicas) implements ControllerRequest<Done> {}
 
-    /** Resumes a read-only partition above every offset that it may have assigned, and returns the skipped offsets. */
+    /**
+     * Resumes a read-only partition above every offset that it may have assigned, and returns the skipped offsets. The
+     * election follows once a snapshot with the gap is in the bucket; until then, a repetition returns the same gap.
+     */
     record RecoverPartition(PartitionId partitionId) implements ControllerRequest<OffsetRange> {}
+
+    /** Allows object deletion, which is off after a restore. */
+    record EnableDeletion() implements ControllerRequest<Done> {}
+
+    /** Sets a credential, or removes it if {@code credential} is null. */
+    record AlterScramCredential(
+            ScramIdentity identity, @Nullable ScramCredential credential) implements ControllerRequest<Done> {}
+
+    /** Removes and then adds ACL bindings; a binding that is already absent or present is ignored. */
+    record AlterAcls(List<AclEntry> addedAcls, List<AclEntry> removedAcls) implements ControllerRequest<Done> {}
+
+    /** Sets and removes the quotas of one entity. */
+    record AlterQuotas(
+            QuotaEntity entity,
+            SortedMap<String, Double> changedQuotas,
+            List<String> removedQuotas,
+            boolean validateOnly)
+            implements ControllerRequest<Done> {}
 }

@@ -1,0 +1,192 @@
+package io.tierlog.metadata;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.MetadataImage.UnpublishedGap;
+import io.tierlog.metadata.PendingDeletion.Reason;
+import io.tierlog.metadata.PendingDeletion.Target;
+import io.tierlog.metadata.access.AccessControl;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePVector;
+
+/** Applies the records of one entry. All collections are persistent, so a change copies only its path. */
+final class ImageBuilder {
+    private final MetadataPosition position;
+    private final int generation;
+    private UUID clusterId;
+    private long clusterTimeMs;
+    private TreePMap<Integer, BrokerRegistration> brokers;
+    private TreePMap<UUID, Topic> topics;
+    private TreePMap<String, UUID> topicIdsByName;
+    private long nextProducerId;
+    private DeletionQueue deletionQueue;
+    private TreePMap<PartitionId, UnpublishedGap> unpublishedGaps;
+    private AccessControl accessControl;
+
+    ImageBuilder(MetadataImage image, MetadataPosition position) {
+        this.position = position;
+        generation = image.generation();
+        clusterId = image.clusterId();
+        clusterTimeMs = image.clusterTimeMs();
+        brokers = image.brokers();
+        topics = image.topics();
+        topicIdsByName = image.topicIdsByName();
+        nextProducerId = image.nextProducerId();
+        deletionQueue = image.deletionQueue();
+        unpublishedGaps = image.unpublishedGaps();
+        accessControl = image.accessControl();
+    }
+
+    MetadataImage buildImage() {
+        return new MetadataImage(
+                clusterId,
+                generation,
+                position,
+                clusterTimeMs,
+                brokers,
+                topics,
+                topicIdsByName,
+                nextProducerId,
+                deletionQueue,
+                unpublishedGaps,
+                accessControl);
+    }
+
+    void applyRecord(MetadataRecord record) {
+        switch (record) {
+            case MetadataRecord.ClusterFormatted formatted -> {
+                clusterId = formatted.clusterId();
+                clusterTimeMs = formatted.clusterTimeMs();
+            }
+            case MetadataRecord.ClusterTimeAdvanced advanced ->
+                clusterTimeMs = Math.max(clusterTimeMs, advanced.clusterTimeMs());
+            case MetadataRecord.ProducerIdsAllocated allocated -> nextProducerId = allocated.nextProducerId();
+            case MetadataRecord.BrokerChanged(BrokerRegistration broker) ->
+                brokers = brokers.plus(broker.brokerId(), broker);
+            case MetadataRecord.TopicChanged changed ->
+                changeTopic(changed.topicId(), changed.name(), changed.config());
+            case MetadataRecord.PartitionsAdded added -> addPartitions(getTopic(added.topicId()), added.states());
+            case MetadataRecord.TopicDeleted deleted -> deleteTopic(getTopic(deleted.topicId()));
+            case MetadataRecord.PartitionChanged changed -> changeState(changed.partitionId(), changed.state());
+            case MetadataRecord.UploadBegun begun ->
+                changeRemoteLog(begun.partitionId(), log -> log.beginUpload(begun.upload()));
+            case MetadataRecord.UploadAborted aborted ->
+                changeRemoteLog(
+                        aborted.partitionId(),
+                        log -> log.abortUploads(upload -> upload.objectId().equals(aborted.objectId())));
+            case MetadataRecord.SegmentCommitted committed ->
+                changeRemoteLog(committed.partitionId(), log -> log.commitSegment(committed.segment()));
+            case MetadataRecord.PageCommitted committed ->
+                changeRemoteLog(
+                        committed.partitionId(), log -> log.commitPage(committed.page(), committed.replacesLastPage()));
+            case MetadataRecord.LogStartAdvanced advanced ->
+                changeRemoteLog(
+                        advanced.partitionId(),
+                        log -> log.advanceLogStart(advanced.logStartOffset(), advanced.expiredPageBytes()));
+            case MetadataRecord.GapRecorded(PartitionId partitionId, OffsetRange gap) -> {
+                changeRemoteLog(partitionId, log -> log.recordGap(gap));
+                unpublishedGaps = unpublishedGaps.plus(partitionId, new UnpublishedGap(gap, position.index()));
+            }
+            case MetadataRecord.GapPublished published ->
+                unpublishedGaps = unpublishedGaps.minus(published.partitionId());
+            case MetadataRecord.DeletionsConfirmed confirmed ->
+                confirmed.deletionIds().forEach(this::confirmDeletion);
+            case MetadataRecord.DeletionEnabled _ -> deletionQueue = deletionQueue.withEnabled(true);
+            case MetadataRecord.ScramCredentialChanged changed ->
+                accessControl = accessControl.withCredential(changed.identity(), changed.credential());
+            case MetadataRecord.AclsChanged changed ->
+                accessControl = accessControl.withAcls(changed.addedAcls(), changed.removedAcls());
+            case MetadataRecord.QuotasChanged changed ->
+                accessControl = accessControl.withQuotas(changed.entity(), changed.quotas());
+        }
+    }
+
+    private void changeTopic(UUID topicId, String name, TopicConfig config) {
+        Topic topic = topics.get(topicId);
+        if (topic == null) {
+            topicIdsByName = topicIdsByName.plus(name, topicId);
+        }
+        topics = topics.plus(topicId, new Topic(topicId, name, config, topic == null ? List.of() : topic.partitions()));
+    }
+
+    private void addPartitions(Topic topic, List<PartitionState> states) {
+        List<Partition> partitions = states.stream()
+                .map(state -> new Partition(state, RemoteLog.EMPTY))
+                .toList();
+        setPartitions(topic, TreePVector.from(topic.partitions()).plusAll(partitions));
+    }
+
+    private void deleteTopic(Topic topic) {
+        int index = 0;
+        for (Partition partition : topic.partitions()) {
+            PartitionId partitionId = new PartitionId(topic.topicId(), index++);
+            createLogBuilder(partitionId, partition).deleteAllObjects();
+            unpublishedGaps = unpublishedGaps.minus(partitionId);
+        }
+        topics = topics.minus(topic.topicId());
+        topicIdsByName = topicIdsByName.minus(topic.name());
+    }
+
+    private void changeState(PartitionId partitionId, PartitionState state) {
+        Partition partition = getPartition(partitionId);
+        setPartition(partitionId, new Partition(state, partition.remoteLog()));
+        if (state.leaderEpoch() != partition.state().leaderEpoch()
+                && !partition.remoteLog().openUploads().isEmpty()) {
+            changeRemoteLog(partitionId, log -> log.abortUploads(_ -> true));
+        }
+    }
+
+    private void changeRemoteLog(PartitionId partitionId, Consumer<RemoteLogBuilder> change) {
+        Partition partition = getPartition(partitionId);
+        RemoteLogBuilder builder = createLogBuilder(partitionId, partition);
+        change.accept(builder);
+        setPartition(partitionId, new Partition(partition.state(), builder.buildRemoteLog()));
+    }
+
+    private RemoteLogBuilder createLogBuilder(PartitionId partitionId, Partition partition) {
+        return new RemoteLogBuilder(
+                partition.remoteLog(), (target, reason) -> queueDeletion(partitionId, target, reason));
+    }
+
+    private void queueDeletion(PartitionId partitionId, Target target, Reason reason) {
+        deletionQueue = deletionQueue.addDeletion(new PendingDeletion(
+                deletionQueue.nextDeletionId(), partitionId, target, reason, clusterTimeMs, position.index()));
+    }
+
+    private void confirmDeletion(long deletionId) {
+        PendingDeletion deletion = deletionQueue.deletions().get(deletionId);
+        if (deletion == null) {
+            return;
+        }
+        deletionQueue = deletionQueue.removeDeletion(deletion);
+        if (deletion.reason() == Reason.ABORTED) {
+            queueDeletion(deletion.partitionId(), deletion.target(), Reason.ABORTED_SECOND_PASS);
+        }
+    }
+
+    private Topic getTopic(UUID topicId) {
+        Topic topic = topics.get(topicId);
+        if (topic == null) {
+            throw new IllegalStateException(
+                    "The entry at %s refers to the unknown topicId=%s".formatted(position, topicId));
+        }
+        return topic;
+    }
+
+    private Partition getPartition(PartitionId partitionId) {
+        return getTopic(partitionId.topicId()).partitions().get(partitionId.index());
+    }
+
+    private void setPartition(PartitionId partitionId, Partition partition) {
+        Topic topic = getTopic(partitionId.topicId());
+        // TreePVector.from returns its argument if that is a TreePVector already.
+        setPartitions(topic, TreePVector.from(topic.partitions()).with(partitionId.index(), partition));
+    }
+
+    private void setPartitions(Topic topic, List<Partition> partitions) {
+        topics = topics.plus(topic.topicId(), new Topic(topic.topicId(), topic.name(), topic.config(), partitions));
+    }
+}

@@ -1,0 +1,68 @@
+package io.tierlog.metadata;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.QuotaEntity;
+import io.tierlog.metadata.access.ScramCredential;
+import io.tierlog.metadata.access.ScramIdentity;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One change of the {@link MetadataImage}. An entry of the metadata log is a list of records that apply atomically. */
+public sealed interface MetadataRecord {
+    record ClusterFormatted(UUID clusterId, long clusterTimeMs) implements MetadataRecord {}
+
+    record ClusterTimeAdvanced(long clusterTimeMs) implements MetadataRecord {}
+
+    record ProducerIdsAllocated(long nextProducerId) implements MetadataRecord {}
+
+    /** A new registration, or a new status of the current one. */
+    record BrokerChanged(BrokerRegistration broker) implements MetadataRecord {}
+
+    /** Creates a topic or replaces its settings. A new topic gets its partitions in the same entry. */
+    record TopicChanged(UUID topicId, String name, TopicConfig config) implements MetadataRecord {}
+
+    record PartitionsAdded(UUID topicId, List<PartitionState> states) implements MetadataRecord {}
+
+    /** Removes a topic and queues all of its objects for deletion. */
+    record TopicDeleted(UUID topicId) implements MetadataRecord {}
+
+    /** Replaces a partition's state. A new leader epoch aborts the open uploads. */
+    record PartitionChanged(PartitionId partitionId, PartitionState state) implements MetadataRecord {}
+
+    record UploadBegun(PartitionId partitionId, OpenUpload upload) implements MetadataRecord {}
+
+    record UploadAborted(PartitionId partitionId, UUID objectId) implements MetadataRecord {}
+
+    /** Extends the remote chain, and aborts the open segment uploads that start below its new end. */
+    record SegmentCommitted(PartitionId partitionId, RemoteSegment segment) implements MetadataRecord {}
+
+    /** Replaces the recent entries below the page's end offset, and with {@code replacesLastPage} the last page too. */
+    record PageCommitted(PartitionId partitionId, PageReference page, boolean replacesLastPage)
+            implements MetadataRecord {}
+
+    /** Raises the log start offset and queues what lies wholly below it; {@code expiredPageBytes} is -1 if unknown. */
+    record LogStartAdvanced(PartitionId partitionId, long logStartOffset, long expiredPageBytes)
+            implements MetadataRecord {}
+
+    /** Moves the remote end offset to the end of {@code gap}, which is unpublished until {@link GapPublished}. */
+    record GapRecorded(PartitionId partitionId, OffsetRange gap) implements MetadataRecord {}
+
+    record GapPublished(PartitionId partitionId) implements MetadataRecord {}
+
+    record DeletionsConfirmed(List<Long> deletionIds) implements MetadataRecord {}
+
+    record DeletionEnabled() implements MetadataRecord {}
+
+    /** Sets a credential, or removes it if {@code credential} is null. */
+    record ScramCredentialChanged(
+            ScramIdentity identity, @Nullable ScramCredential credential) implements MetadataRecord {}
+
+    record AclsChanged(List<AclEntry> addedAcls, List<AclEntry> removedAcls) implements MetadataRecord {}
+
+    /** Replaces all quotas of {@code entity}. */
+    record QuotasChanged(QuotaEntity entity, SortedMap<String, Double> quotas) implements MetadataRecord {}
+}

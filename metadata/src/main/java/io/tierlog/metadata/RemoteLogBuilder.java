@@ -1,0 +1,147 @@
+package io.tierlog.metadata;
+
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.PendingDeletion.PageEntries;
+import io.tierlog.metadata.PendingDeletion.Reason;
+import io.tierlog.metadata.PendingDeletion.SingleObject;
+import io.tierlog.metadata.PendingDeletion.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Changes one {@link RemoteLog}. Every object that leaves it is passed to {@code deletionSink}. */
+final class RemoteLogBuilder {
+    private final BiConsumer<Target, Reason> deletionSink;
+    private long logStartOffset;
+    private long endOffset;
+    private List<PageReference> pages;
+    private List<RemoteSegment> segments;
+    private List<EpochStart> epochs;
+    private List<OffsetRange> gaps;
+    private List<OpenUpload> openUploads;
+
+    RemoteLogBuilder(RemoteLog log, BiConsumer<Target, Reason> deletionSink) {
+        this.deletionSink = deletionSink;
+        logStartOffset = log.logStartOffset();
+        endOffset = log.endOffset();
+        pages = log.pages();
+        segments = log.segments();
+        epochs = log.epochs();
+        gaps = log.gaps();
+        openUploads = log.openUploads();
+    }
+
+    RemoteLog buildRemoteLog() {
+        return new RemoteLog(logStartOffset, endOffset, pages, segments, epochs, gaps, openUploads);
+    }
+
+    void beginUpload(OpenUpload upload) {
+        openUploads = appendElement(openUploads, upload);
+    }
+
+    void abortUploads(Predicate<OpenUpload> isAborted) {
+        openUploads.stream()
+                .filter(isAborted)
+                .forEach(upload -> deletionSink.accept(new SingleObject(upload), Reason.ABORTED));
+        openUploads = removeElements(openUploads, isAborted);
+    }
+
+    void commitSegment(RemoteSegment segment) {
+        requireChainEnd(segment.startOffset());
+        openUploads = removeElements(openUploads, segment.toUpload()::equals);
+        segments = appendElement(segments, segment);
+        endOffset = segment.endOffset();
+        if (epochs.isEmpty() || epochs.getLast().epoch() != segment.dataEpoch()) {
+            epochs = appendElement(epochs, new EpochStart(segment.dataEpoch(), segment.startOffset()));
+        }
+        abortUploads(upload -> upload.kind() == OpenUpload.Kind.SEGMENT && upload.startOffset() < endOffset);
+        // DeleteRecords may have moved the log start offset past this segment already.
+        removeEntriesBelow(logStartOffset, Reason.EXPIRED);
+    }
+
+    void commitPage(PageReference page, boolean replacesLastPage) {
+        openUploads = removeElements(openUploads, page.toUpload()::equals);
+        if (replacesLastPage) {
+            deletionSink.accept(new SingleObject(pages.getLast().toUpload()), Reason.PAGE_REPLACED);
+            pages = pages.subList(0, pages.size() - 1);
+        }
+        pages = appendElement(pages, page);
+        segments = removeElements(segments, segment -> segment.endOffset() <= page.endOffset());
+    }
+
+    void advanceLogStart(long newStartOffset, long expiredPageBytes) {
+        removeEntriesBelow(newStartOffset, Reason.EXPIRED);
+        logStartOffset = newStartOffset;
+        if (!pages.isEmpty()
+                && pages.getFirst().startOffset() < newStartOffset
+                && expiredPageBytes > pages.getFirst().expiredBytes()) {
+            List<PageReference> newPages = new ArrayList<>(pages);
+            newPages.set(
+                    0,
+                    pages.getFirst()
+                            .withExpiredBytes(
+                                    Math.min(expiredPageBytes, pages.getFirst().sizeBytes())));
+            pages = List.copyOf(newPages);
+        }
+    }
+
+    void recordGap(OffsetRange gap) {
+        requireChainEnd(gap.startOffset());
+        gaps = appendElement(gaps, gap);
+        endOffset = gap.endOffset();
+    }
+
+    void deleteAllObjects() {
+        abortUploads(_ -> true);
+        removeEntriesBelow(Long.MAX_VALUE, Reason.TOPIC_DELETED);
+    }
+
+    /** Removes what lies wholly below {@code offset}. Page entries up to {@code logStartOffset} were queued before. */
+    private void removeEntriesBelow(long offset, Reason reason) {
+        for (PageReference page : pages) {
+            if (page.startOffset() < offset && logStartOffset < offset) {
+                deletionSink.accept(new PageEntries(page, logStartOffset, offset), reason);
+            }
+            if (page.endOffset() <= offset) {
+                deletionSink.accept(new SingleObject(page.toUpload()), reason);
+            }
+        }
+        for (RemoteSegment segment : segments) {
+            if (segment.endOffset() <= offset) {
+                deletionSink.accept(new SingleObject(segment.toUpload()), reason);
+            }
+        }
+        pages = removeElements(pages, page -> page.endOffset() <= offset);
+        segments = removeElements(segments, segment -> segment.endOffset() <= offset);
+        gaps = removeElements(gaps, gap -> gap.endOffset() <= offset);
+        int firstIndex = 0;
+        while (firstIndex + 1 < epochs.size() && epochs.get(firstIndex + 1).startOffset() <= offset) {
+            firstIndex++;
+        }
+        if (firstIndex > 0) {
+            epochs = List.copyOf(epochs.subList(firstIndex, epochs.size()));
+        }
+    }
+
+    private void requireChainEnd(long startOffset) {
+        if (startOffset != endOffset) {
+            throw new IllegalStateException(
+                    "Cannot extend the remote chain: startOffset=%d differs from remoteEndOffset=%d"
+                            .formatted(startOffset, endOffset));
+        }
+    }
+
+    private static <T> List<T> appendElement(List<T> list, T element) {
+        return Stream.concat(list.stream(), Stream.of(element)).toList();
+    }
+
+    /** Returns {@code list} itself if no element matches. */
+    private static <T> List<T> removeElements(List<T> list, Predicate<T> isRemoved) {
+        return list.stream().anyMatch(isRemoved)
+                ? list.stream().filter(isRemoved.negate()).toList()
+                : list;
+    }
+}

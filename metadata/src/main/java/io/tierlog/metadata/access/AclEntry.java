@@ -1,0 +1,31 @@
+package io.tierlog.metadata.access;
+
+import java.util.Comparator;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** One ACL binding. The bindings of one resource pattern are adjacent in the natural order. */
+public record AclEntry(
+        ResourceType resourceType,
+        PatternType patternType,
+        String resourceName,
+        String principal,
+        String host,
+        AclOperation operation,
+        AclPermissionType permissionType)
+        implements Comparable<AclEntry> {
+    private static final Comparator<AclEntry> ORDER = Comparator.comparing(AclEntry::resourceType)
+            .thenComparing(AclEntry::patternType)
+            .thenComparing(AclEntry::resourceName)
+            .thenComparing(AclEntry::principal)
+            .thenComparing(AclEntry::host)
+            .thenComparing(AclEntry::operation)
+            .thenComparing(AclEntry::permissionType);
+
+    @Override
+    public int compareTo(AclEntry other) {
+        return ORDER.compare(this, other);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.metadata.access;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,171 @@
+package io.tierlog.metadata.codec;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
+import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serializes metadata: one version byte, the value in Smile (binary JSON), and a CRC32C of both. The names of record
+ * classes, of their components and of enum constants are part of the format. Only the listed subtypes can be decoded.
+ * Every decoder throws {@link IllegalArgumentException} for damaged input or a newer version. Thread-safe.
+ */
+public final class MetadataCodec {
+    private static final int FORMAT_VERSION = 1;
+    private static final int CHECKSUM_BYTES = Integer.BYTES;
+    private static final ObjectMapper MAPPER = createMapper();
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+    private interface NamedSubtypes {}
+
+    record Entry(List<MetadataRecord> records) {}
+
+    /** At most one component is set; none stands for {@link ControllerRequest.Done}. */
+    record Result(
+            ControllerRequest.@Nullable ProducerIdBlock producerIds,
+            ControllerRequest.@Nullable CreatedTopic topic,
+            @Nullable OffsetRange offsets) {}
+
+    private MetadataCodec() {}
+
+    public static byte[] encodeEntry(List<MetadataRecord> records) {
+        return encodeValue(new Entry(records));
+    }
+
+    public static List<MetadataRecord> decodeEntry(byte[] bytes) {
+        return decodeValue(bytes, Entry.class).records();
+    }
+
+    public static byte[] encodeSnapshot(MetadataImage image) {
+        return encodeValue(Snapshot.fromImage(image));
+    }
+
+    public static MetadataImage decodeSnapshot(byte[] bytes) {
+        return decodeValue(bytes, Snapshot.class).toImage();
+    }
+
+    public static byte[] encodeRequest(ControllerRequest<?> request) {
+        return encodeValue(request);
+    }
+
+    public static ControllerRequest<?> decodeRequest(byte[] bytes) {
+        return decodeValue(bytes, ControllerRequest.class);
+    }
+
+    /** Encodes the result of any {@link ControllerRequest}. */
+    public static byte[] encodeResult(Object result) {
+        return encodeValue(
+                switch (result) {
+                    case ControllerRequest.Done _ -> new Result(null, null, null);
+                    case ControllerRequest.ProducerIdBlock block -> new Result(block, null, null);
+                    case ControllerRequest.CreatedTopic topic -> new Result(null, topic, null);
+                    case OffsetRange offsets -> new Result(null, null, offsets);
+                    default -> throw new IllegalArgumentException("Not the result of a request: " + result.getClass());
+                });
+    }
+
+    public static Object decodeResult(byte[] bytes) {
+        Result result = decodeValue(bytes, Result.class);
+        return Stream.<@Nullable Object>of(result.producerIds(), result.topic(), result.offsets())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(ControllerRequest.Done::new);
+    }
+
+    /** Encodes a record, whose components may be metadata records and requests. */
+    public static byte[] encodeValue(Object value) {
+        byte[] payload;
+        try {
+            payload = MAPPER.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new IllegalStateException("Cannot encode " + value.getClass(), e);
+        }
+        ByteBuffer buffer = ByteBuffer.allocate(1 + payload.length + CHECKSUM_BYTES);
+        buffer.put((byte) FORMAT_VERSION).put(payload);
+        return buffer.putInt(computeChecksum(buffer.array(), buffer.position())).array();
+    }
+
+    public static <T> T decodeValue(byte[] bytes, Class<T> type) {
+        int checksumIndex = bytes.length - CHECKSUM_BYTES;
+        if (checksumIndex < 1
+                || ByteBuffer.wrap(bytes).getInt(checksumIndex) != computeChecksum(bytes, checksumIndex)) {
+            throw new IllegalArgumentException(
+                    "Cannot decode %s: checksum mismatch in %d bytes".formatted(type.getSimpleName(), bytes.length));
+        }
+        int version = Byte.toUnsignedInt(bytes[0]);
+        if (version != FORMAT_VERSION) {
+            throw new IllegalArgumentException(
+                    "Cannot decode %s: metadata format version %d is not supported; this release reads version %d"
+                            .formatted(type.getSimpleName(), version, FORMAT_VERSION));
+        }
+        try {
+            T value = MAPPER.readValue(bytes, 1, checksumIndex - 1, type);
+            if (value == null) {
+                throw new IOException("the value is null");
+            }
+            return value;
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "Cannot decode %s: %s".formatted(type.getSimpleName(), e.getMessage()), e);
+        }
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+
+    private static ObjectMapper createMapper() {
+        SmileMapper.Builder builder = SmileMapper.builder()
+                .enable(SmileGenerator.Feature.CHECK_SHARED_STRING_VALUES)
+                .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
+                // Only record components are stored, not the values that get and is methods derive from them.
+                .annotationIntrospector(new ComponentIntrospector())
+                .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+                .enable(
+                        DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
+                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+        for (Class<?> sealedType :
+                List.of(MetadataRecord.class, ControllerRequest.class, PendingDeletion.Target.class)) {
+            builder.addMixIn(sealedType, NamedSubtypes.class);
+            for (Class<?> subtype : sealedType.getPermittedSubclasses()) {
+                builder.registerSubtypes(new NamedType(subtype, subtype.getSimpleName()));
+            }
+        }
+        return builder.build();
+    }
+
+    private static final class ComponentIntrospector extends JacksonAnnotationIntrospector {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public boolean hasIgnoreMarker(AnnotatedMember member) {
+            Class<?> type = member.getDeclaringClass();
+            return member instanceof AnnotatedMethod
+                    && type.isRecord()
+                    && Arrays.stream(type.getRecordComponents())
+                            .noneMatch(component -> component.getName().equals(member.getName()));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.tierlog.metadata.codec;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DeletionQueue;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataImage.UnpublishedGap;
+import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.MetadataRecord.QuotasChanged;
+import io.tierlog.metadata.MetadataRecord.ScramCredentialChanged;
+import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.AccessControl;
+import io.tierlog.metadata.access.AclEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+import org.pcollections.TreePVector;
+
+/** The stored form of a {@link MetadataImage}: plain lists, without the indexes that are derived from them. */
+record Snapshot(
+        UUID clusterId,
+        int generation,
+        MetadataPosition position,
+        long clusterTimeMs,
+        List<BrokerRegistration> brokers,
+        List<Topic> topics,
+        long nextProducerId,
+        boolean deletionEnabled,
+        long nextDeletionId,
+        List<PendingDeletion> deletions,
+        List<PartitionGap> unpublishedGaps,
+        List<ScramCredentialChanged> credentials,
+        List<AclEntry> acls,
+        List<QuotasChanged> quotas) {
+
+    record PartitionGap(PartitionId partitionId, UnpublishedGap gap) {}
+
+    static Snapshot fromImage(MetadataImage image) {
+        DeletionQueue queue = image.deletionQueue();
+        AccessControl access = image.accessControl();
+        return new Snapshot(
+                image.clusterId(),
+                image.generation(),
+                image.position(),
+                image.clusterTimeMs(),
+                List.copyOf(image.brokers().values()),
+                List.copyOf(image.topics().values()),
+                image.nextProducerId(),
+                queue.enabled(),
+                queue.nextDeletionId(),
+                List.copyOf(queue.deletions().values()),
+                listEntries(image.unpublishedGaps(), PartitionGap::new),
+                listEntries(access.credentials(), ScramCredentialChanged::new),
+                List.copyOf(access.acls()),
+                listEntries(access.quotas(), QuotasChanged::new));
+    }
+
+    MetadataImage toImage() {
+        DeletionQueue queue = new DeletionQueue(deletionEnabled, nextDeletionId, TreePMap.empty(), TreePSet.empty());
+        for (PendingDeletion deletion : deletions) {
+            queue = queue.addDeletion(deletion);
+        }
+        AccessControl access = AccessControl.EMPTY.withAcls(acls, List.of());
+        for (ScramCredentialChanged entry : credentials) {
+            access = access.withCredential(entry.identity(), entry.credential());
+        }
+        for (QuotasChanged entry : quotas) {
+            access = access.withQuotas(entry.entity(), entry.quotas());
+        }
+        return new MetadataImage(
+                clusterId,
+                generation,
+                position,
+                clusterTimeMs,
+                brokers.stream().collect(TreePMap.toTreePMap(BrokerRegistration::brokerId, broker -> broker)),
+                topics.stream()
+                        .collect(TreePMap.toTreePMap(
+                                Topic::topicId,
+                                topic -> new Topic(
+                                        topic.topicId(),
+                                        topic.name(),
+                                        topic.config(),
+                                        TreePVector.from(topic.partitions())))),
+                topics.stream().collect(TreePMap.toTreePMap(Topic::name, Topic::topicId)),
+                nextProducerId,
+                queue,
+                unpublishedGaps.stream().collect(TreePMap.toTreePMap(PartitionGap::partitionId, PartitionGap::gap)),
+                access);
+    }
+
+    private static <K, V, T> List<T> listEntries(Map<K, V> map, BiFunction<K, V, T> factory) {
+        return map.entrySet().stream()
+                .map(entry -> factory.apply(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+}

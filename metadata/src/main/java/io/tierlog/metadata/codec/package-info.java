@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.metadata.codec;
+
+import org.jspecify.annotations.NullMarked;
