@@ -1,0 +1,28 @@
+package io.tierlog.tiering;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one broker's tiering, for operators.
+ *
+ * @param backlogBytes the local batches, of leaders and followers, that are not yet uploaded
+ * @param usedBytes all local batches
+ * @param capacityBytes the room for batches
+ * @param diskPressure see {@link ShardTiering#getDiskPressure}
+ * @param timeUntilFullMs when writes will be refused at the backlog's recent growth rate; -1 if it does not grow
+ * @param lastStoreError the last failed store call, or null
+ * @param lastStoreErrorTimeMs its wall-clock time, or -1
+ * @param storeFailing whether no store call has succeeded since
+ * @param damagedObjects the keys, at most 100, of committed objects whose last read found them missing or corrupt
+ */
+public record TieringStatus(
+        long backlogBytes,
+        long usedBytes,
+        long capacityBytes,
+        float diskPressure,
+        long timeUntilFullMs,
+        @Nullable String lastStoreError,
+        long lastStoreErrorTimeMs,
+        boolean storeFailing,
+        List<String> damagedObjects) {}

@@ -1,0 +1,124 @@
+package io.tierlog.tiering.format;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteSegment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** The codec of manifest pages: the partition, the page id, and fixed-size {@link RemoteSegment} entries in offset order. */
+public final class ManifestPages {
+    private static final BlobFormat FORMAT = new BlobFormat("Manifest page", 0x544c4d50, 1);
+    private static final int HEADER_BYTES = 40;
+    private static final int ENTRY_BYTES = 84;
+
+    /** The bytes of a page object, and the reference that commits them. */
+    public record EncodedPage(PageReference reference, byte[] content) {}
+
+    private ManifestPages() {}
+
+    /** Encodes at least one entry. {@code logStartOffset} determines {@link PageReference#expiredBytes}. */
+    public static EncodedPage encodePage(
+            PartitionId partitionId, UUID pageId, int uploaderEpoch, List<RemoteSegment> entries, long logStartOffset) {
+        ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + entries.size() * ENTRY_BYTES);
+        Fields.writeId(payload, partitionId.topicId()).putInt(partitionId.index());
+        Fields.writeId(payload, pageId).putInt(entries.size());
+        long sizeBytes = 0;
+        long maxTimestamp = Long.MIN_VALUE;
+        for (RemoteSegment entry : entries) {
+            writeEntry(payload, entry);
+            sizeBytes += entry.sizeBytes();
+            maxTimestamp = Math.max(maxTimestamp, entry.maxTimestamp());
+        }
+        PageReference reference = new PageReference(
+                pageId,
+                uploaderEpoch,
+                entries.getFirst().startOffset(),
+                entries.getLast().endOffset(),
+                entries.size(),
+                sizeBytes,
+                sumBytesBelow(entries, logStartOffset),
+                maxTimestamp,
+                entries.getFirst().commitTimeMs(),
+                entries.getLast().commitTimeMs(),
+                Fields.computeChecksum(ByteBuffer.wrap(payload.array())));
+        return new EncodedPage(reference, FORMAT.encode(payload.array()));
+    }
+
+    /**
+     * Returns the entries of a page, expired ones included.
+     *
+     * @throws CorruptDataException if {@code content} is not exactly what {@code page} committed
+     * @throws NewerVersionException if a later release wrote it
+     */
+    public static List<RemoteSegment> decodePage(PartitionId partitionId, PageReference page, byte[] content)
+            throws IOException {
+        String source = "pageId=%s of partition=%s".formatted(page.pageId(), partitionId);
+        ByteBuffer payload = ByteBuffer.wrap(FORMAT.decode(content, source).payload());
+        Fields.checkEqual(source, "checksum", Fields.computeChecksum(payload.duplicate()), page.checksum());
+        Fields.checkEqual(
+                source,
+                "payloadBytes",
+                (long) payload.remaining(),
+                HEADER_BYTES + (long) Math.max(1, page.segmentCount()) * ENTRY_BYTES);
+        Fields.checkEqual(source, "partition", new PartitionId(Fields.readId(payload), payload.getInt()), partitionId);
+        Fields.checkEqual(source, "pageId", Fields.readId(payload), page.pageId());
+        Fields.checkEqual(source, "segmentCount", payload.getInt(), page.segmentCount());
+        List<RemoteSegment> entries = new ArrayList<>();
+        long previousEndOffset = page.startOffset();
+        while (payload.hasRemaining()) {
+            RemoteSegment entry = readEntry(payload);
+            if (entry.startOffset() < previousEndOffset || entry.endOffset() <= entry.startOffset()) {
+                throw new CorruptDataException("%s has the range [%d, %d) after endOffset=%d"
+                        .formatted(source, entry.startOffset(), entry.endOffset(), previousEndOffset));
+            }
+            previousEndOffset = entry.endOffset();
+            entries.add(entry);
+        }
+        Fields.checkEqual(source, "startOffset", entries.getFirst().startOffset(), page.startOffset());
+        Fields.checkEqual(source, "endOffset", previousEndOffset, page.endOffset());
+        return List.copyOf(entries);
+    }
+
+    /** Returns the size of the entries that end at or below {@code offset}. */
+    public static long sumBytesBelow(List<RemoteSegment> entries, long offset) {
+        return entries.stream()
+                .filter(entry -> entry.endOffset() <= offset)
+                .mapToLong(RemoteSegment::sizeBytes)
+                .sum();
+    }
+
+    private static void writeEntry(ByteBuffer payload, RemoteSegment entry) {
+        Fields.writeId(payload, entry.segmentId())
+                .putInt(entry.uploaderEpoch())
+                .putLong(entry.startOffset())
+                .putLong(entry.endOffset())
+                .putInt(entry.dataEpoch())
+                .putLong(entry.sizeBytes())
+                .putLong(entry.maxTimestamp())
+                .putLong(entry.checksum())
+                .putLong(entry.objectSizeBytes())
+                .putInt(entry.footerSizeBytes())
+                .putLong(entry.commitTimeMs());
+    }
+
+    private static RemoteSegment readEntry(ByteBuffer payload) {
+        return new RemoteSegment(
+                Fields.readId(payload),
+                payload.getInt(),
+                payload.getLong(),
+                payload.getLong(),
+                payload.getInt(),
+                payload.getLong(),
+                payload.getLong(),
+                payload.getLong(),
+                payload.getLong(),
+                payload.getInt(),
+                payload.getLong());
+    }
+}

@@ -1,0 +1,87 @@
+package io.tierlog.tiering.format;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteSegment;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of segment objects and manifest pages: {@code
+ * data/<clusterId>/<hash>/<topicId>_<partition>_<startOffset>_<uploaderEpoch>_<objectId>.<segment|page>}. The hash
+ * spreads requests over 256 prefixes, and the high bits of the uploader's epoch are the generation.
+ */
+public final class ObjectKeys {
+    private static final String ID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
+    private static final Pattern KEY_PATTERN = Pattern.compile("data/" + ID_PATTERN + "/[0-9a-f]{2}/" + ID_PATTERN
+            + "_(\\d{1,10})_(\\d{19})_(\\d{1,10})_" + ID_PATTERN + "\\.(segment|page)");
+
+    /** The fields of a key. */
+    public record ParsedKey(UUID clusterId, PartitionId partitionId, OpenUpload upload) {}
+
+    private ObjectKeys() {}
+
+    /** Returns the prefix of every segment and page key of a cluster. */
+    public static String formatClusterPrefix(UUID clusterId) {
+        return "data/" + clusterId + "/";
+    }
+
+    public static String formatKey(UUID clusterId, PartitionId partitionId, OpenUpload upload) {
+        return String.format(
+                Locale.ROOT,
+                "%s%02x/%s_%d_%019d_%d_%s.%s",
+                formatClusterPrefix(clusterId),
+                upload.objectId().getLeastSignificantBits() & 0xff,
+                partitionId.topicId(),
+                partitionId.index(),
+                upload.startOffset(),
+                upload.uploaderEpoch(),
+                upload.objectId(),
+                upload.kind() == OpenUpload.Kind.SEGMENT ? "segment" : "page");
+    }
+
+    public static String formatSegmentKey(UUID clusterId, PartitionId partitionId, RemoteSegment segment) {
+        return formatKey(
+                clusterId,
+                partitionId,
+                new OpenUpload(
+                        OpenUpload.Kind.SEGMENT, segment.segmentId(), segment.uploaderEpoch(), segment.startOffset()));
+    }
+
+    public static String formatPageKey(UUID clusterId, PartitionId partitionId, PageReference page) {
+        return formatKey(
+                clusterId,
+                partitionId,
+                new OpenUpload(OpenUpload.Kind.MANIFEST_PAGE, page.pageId(), page.uploaderEpoch(), page.startOffset()));
+    }
+
+    /** Returns the fields of {@code key}, or null if {@link #formatKey} cannot have produced it. */
+    public static @Nullable ParsedKey parseKey(String key) {
+        Matcher matcher = KEY_PATTERN.matcher(key);
+        if (!matcher.matches()) {
+            return null;
+        }
+        try {
+            ParsedKey parsed = new ParsedKey(
+                    UUID.fromString(matcher.group(1)),
+                    new PartitionId(UUID.fromString(matcher.group(2)), Integer.parseInt(matcher.group(3))),
+                    new OpenUpload(
+                            matcher.group(7).equals("segment")
+                                    ? OpenUpload.Kind.SEGMENT
+                                    : OpenUpload.Kind.MANIFEST_PAGE,
+                            UUID.fromString(matcher.group(6)),
+                            Integer.parseInt(matcher.group(5)),
+                            Long.parseLong(matcher.group(4))));
+            return formatKey(parsed.clusterId(), parsed.partitionId(), parsed.upload())
+                            .equals(key)
+                    ? parsed
+                    : null;
+        } catch (NumberFormatException e) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.format;
+
+import org.jspecify.annotations.NullMarked;
