@@ -8,6 +8,7 @@ import io.tierlog.storage.LocalStorage;
 
 /** The tiering of one broker: the workers, budgets and caches that its shards share. Thread-safe. */
 public final class BrokerTiering {
+    @SuppressWarnings("UnusedVariable")
     public BrokerTiering(
             NodeEnvironment environment,
             TieringConfig config,
