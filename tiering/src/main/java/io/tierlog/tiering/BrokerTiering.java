@@ -7,8 +7,8 @@ import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.storage.LocalStorage;
 
 /** The tiering of one broker: the workers, budgets and caches that its shards share. Thread-safe. */
+@SuppressWarnings({"UnusedVariable", "DoNotCallSuggester"})
 public final class BrokerTiering {
-    @SuppressWarnings("UnusedVariable")
     public BrokerTiering(
             NodeEnvironment environment,
             TieringConfig config,
