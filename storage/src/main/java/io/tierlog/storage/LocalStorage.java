@@ -1,5 +1,6 @@
 package io.tierlog.storage;
 
+import java.io.IOException;
 import java.util.UUID;
 
 /** The data directory of one broker, after recovery. */
@@ -9,6 +10,9 @@ public interface LocalStorage {
 
     /** Returns whether recovery found that synced writes may be missing from the end of some log. */
     boolean isDamaged();
+
+    /** Durably resets {@link #isDamaged}, which otherwise persists across restarts. Blocking. */
+    void clearDamage() throws IOException;
 
     /** Returns the logs of the partitions for which {@link PartitionId#getShardIndex} is {@code shardIndex}. */
     LogStore getLogStore(int shardIndex);

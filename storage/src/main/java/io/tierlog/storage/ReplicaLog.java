@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

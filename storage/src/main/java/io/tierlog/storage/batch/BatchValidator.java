@@ -1,0 +1,164 @@
+package io.tierlog.storage.batch;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.RequestException;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Checks the batches that producers send. It holds decompression buffers, so each shard has its own instance. */
+public final class BatchValidator {
+    /** The value of {@code logAppendTimeMs} that keeps the producer's timestamps. */
+    public static final long CREATE_TIME = -1;
+
+    /** A batch may decompress to this size, or to {@link #DECOMPRESSED_LIMIT_RATIO} times its size limit if that is more. */
+    public static final int DECOMPRESSED_LIMIT_BYTES = 64 * 1024 * 1024;
+
+    public static final int DECOMPRESSED_LIMIT_RATIO = 8;
+
+    private static final int TRANSACTIONAL_FLAG = 0x10;
+    private static final int CONTROL_FLAG = 0x20;
+
+    private final RecordScanner scanner = new RecordScanner();
+    private final CRC32C crc = new CRC32C();
+
+    /**
+     * Checks that the readable bytes of {@code records} are exactly one valid batch, then sets its timestamp type, maximum
+     * timestamp and CRC in the buffer where they differ from the correct values.
+     *
+     * @param logAppendTimeMs the timestamp for all records, or {@link #CREATE_TIME}
+     * @throws RequestException with the error code for the producer
+     */
+    public void validateBatch(ByteBuf records, int maxMessageBytes, long logAppendTimeMs) {
+        int index = records.readerIndex();
+        checkFraming(records, index, maxMessageBytes);
+        int actualCrc = computeCrc(records, index);
+        if (actualCrc != RecordBatches.getCrc(records, index)) {
+            throw new RequestException(
+                    Errors.CORRUPT_MESSAGE,
+                    "The batch has crc=0x%08x, but its bytes have crc=0x%08x"
+                            .formatted(RecordBatches.getCrc(records, index), actualCrc));
+        }
+        checkAttributes(RecordBatches.getAttributes(records, index));
+        checkProducer(records, index);
+        long maxTimestamp = checkRecords(records, index, maxMessageBytes);
+        boolean isCreateTime = logAppendTimeMs == CREATE_TIME;
+        setTimestamp(records, index, isCreateTime, isCreateTime ? maxTimestamp : logAppendTimeMs);
+    }
+
+    private static void checkFraming(ByteBuf records, int index, int maxMessageBytes) {
+        int readableBytes = records.readableBytes();
+        if (readableBytes == 0) {
+            throw createInvalidRecord("Expected one record batch, but the records have sizeBytes=0");
+        }
+        if (readableBytes > RecordBatches.MAGIC_INDEX) {
+            byte magic = records.getByte(index + RecordBatches.MAGIC_INDEX);
+            if (magic != RecordBatches.MAGIC) {
+                throw createInvalidRecord(
+                        "The batch has magic=" + magic + "; only record batch version 2 is supported");
+            }
+        }
+        int sizeBytes = readableBytes < RecordBatches.HEADER_BYTES ? 0 : RecordBatches.getSizeBytes(records, index);
+        if (sizeBytes < RecordBatches.HEADER_BYTES || sizeBytes > readableBytes) {
+            throw new RequestException(
+                    Errors.CORRUPT_MESSAGE,
+                    "The batch is incomplete: declaredBytes=%d, receivedBytes=%d".formatted(sizeBytes, readableBytes));
+        }
+        if (sizeBytes < readableBytes) {
+            throw createInvalidRecord("Expected exactly one record batch, but %d bytes follow the first one"
+                    .formatted(readableBytes - sizeBytes));
+        }
+        if (sizeBytes > maxMessageBytes) {
+            throw new RequestException(
+                    Errors.MESSAGE_TOO_LARGE,
+                    "The batch has sizeBytes=%d, above max.message.bytes=%d".formatted(sizeBytes, maxMessageBytes));
+        }
+    }
+
+    private static void checkAttributes(short attributes) {
+        if ((attributes & (TRANSACTIONAL_FLAG | CONTROL_FLAG)) != 0) {
+            throw createInvalidRecord(
+                    "Transactions are not supported: attributes=0x%04x mark a transactional or control batch"
+                            .formatted(attributes));
+        }
+        if ((attributes & ~(RecordBatches.CODEC_MASK | RecordBatches.LOG_APPEND_TIME_FLAG)) != 0) {
+            throw createInvalidRecord("The batch has unsupported attributes=0x%04x".formatted(attributes));
+        }
+    }
+
+    private static void checkProducer(ByteBuf records, int index) {
+        long producerId = RecordBatches.getProducerId(records, index);
+        short producerEpoch = RecordBatches.getProducerEpoch(records, index);
+        int baseSequence = RecordBatches.getBaseSequence(records, index);
+        if (producerId != RecordBatches.NO_PRODUCER_ID && (producerId < 0 || producerEpoch < 0 || baseSequence < 0)) {
+            throw createInvalidRecord(
+                    "The batch has a negative value in producerId=%d, producerEpoch=%d, baseSequence=%d"
+                            .formatted(producerId, producerEpoch, baseSequence));
+        }
+    }
+
+    /** Returns the highest timestamp of the records. */
+    private long checkRecords(ByteBuf records, int index, int maxMessageBytes) {
+        int recordCount = RecordBatches.getRecordCount(records, index);
+        int lastOffsetDelta = RecordBatches.getLastOffsetDelta(records, index);
+        if (recordCount <= 0 || lastOffsetDelta != recordCount - 1) {
+            throw createInvalidRecord(
+                    "The batch has recordCount=%d and lastOffsetDelta=%d".formatted(recordCount, lastOffsetDelta));
+        }
+        long maxRecordBytes = Math.max(DECOMPRESSED_LIMIT_BYTES, (long) DECOMPRESSED_LIMIT_RATIO * maxMessageBytes);
+        try {
+            try {
+                scanner.openBatch(records, index, maxRecordBytes);
+                return scanRecords(recordCount, RecordBatches.getBaseTimestamp(records, index));
+            } finally {
+                scanner.closeBatch();
+            }
+        } catch (RecordScanner.SizeLimitException e) {
+            throw new RequestException(Errors.MESSAGE_TOO_LARGE, String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            throw createInvalidRecord("The batch has malformed records: " + e.getMessage());
+        }
+    }
+
+    private long scanRecords(int recordCount, long baseTimestamp) throws IOException {
+        long maxTimestamp = RecordBatches.NO_TIMESTAMP;
+        for (int expectedDelta = 0; expectedDelta < recordCount; expectedDelta++) {
+            scanner.readRecord();
+            if (scanner.getOffsetDelta() != expectedDelta) {
+                throw createInvalidRecord(
+                        "A record has offsetDelta=%d, expected %d".formatted(scanner.getOffsetDelta(), expectedDelta));
+            }
+            maxTimestamp = Math.max(maxTimestamp, baseTimestamp + scanner.getTimestampDelta());
+        }
+        if (scanner.hasRemainingBytes()) {
+            throw createInvalidRecord("The batch has bytes after the last of recordCount=" + recordCount + " records");
+        }
+        return maxTimestamp;
+    }
+
+    private void setTimestamp(ByteBuf records, int index, boolean isCreateTime, long maxTimestamp) {
+        int attributes =
+                RecordBatches.getCodecId(records, index) | (isCreateTime ? 0 : RecordBatches.LOG_APPEND_TIME_FLAG);
+        if (attributes != RecordBatches.getAttributes(records, index)
+                || maxTimestamp != RecordBatches.getMaxTimestamp(records, index)) {
+            records.setShort(index + RecordBatches.ATTRIBUTES_INDEX, attributes);
+            records.setLong(index + RecordBatches.MAX_TIMESTAMP_INDEX, maxTimestamp);
+            records.setInt(index + RecordBatches.CRC_INDEX, computeCrc(records, index));
+        }
+    }
+
+    private int computeCrc(ByteBuf records, int index) {
+        int startIndex = index + RecordBatches.ATTRIBUTES_INDEX;
+        int length = records.writerIndex() - startIndex;
+        crc.reset();
+        crc.update(
+                records.nioBufferCount() == 1
+                        ? records.internalNioBuffer(startIndex, length)
+                        : records.nioBuffer(startIndex, length));
+        return (int) crc.getValue();
+    }
+
+    private static RequestException createInvalidRecord(String message) {
+        return new RequestException(Errors.INVALID_RECORD, message);
+    }
+}

@@ -1,0 +1,93 @@
+package io.tierlog.storage.batch;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.storage.TimestampMatch;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Timestamp look-ups in the readable bytes of a buffer, which are verified batches. They may decompress batches. */
+public final class TimestampSearch {
+    private TimestampSearch() {}
+
+    /** Returns the first record in {@code range} with a timestamp at or after {@code timestamp}, or null. */
+    public static @Nullable TimestampMatch findTimestamp(ByteBuf batches, long timestamp, OffsetRange range)
+            throws IOException {
+        int endIndex = batches.writerIndex();
+        for (int index = batches.readerIndex(); index < endIndex; index += RecordBatches.getSizeBytes(batches, index)) {
+            if (RecordBatches.getMaxTimestamp(batches, index) >= timestamp && overlapsRange(batches, index, range)) {
+                TimestampMatch match = searchBatch(batches, index, timestamp, range);
+                if (match != null && match.timestamp() >= timestamp) {
+                    return match;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns the first record with the highest timestamp in {@code range}, or null if the range has no record. */
+    public static @Nullable TimestampMatch findMaxTimestamp(ByteBuf batches, OffsetRange range) throws IOException {
+        // The header gives the maximum of a batch inside the range, so the records of only one such batch are read.
+        int bestIndex = -1;
+        long bestTimestamp = Long.MIN_VALUE;
+        int endIndex = batches.writerIndex();
+        for (int index = batches.readerIndex(); index < endIndex; index += RecordBatches.getSizeBytes(batches, index)) {
+            if (!overlapsRange(batches, index, range)) {
+                continue;
+            }
+            long timestamp = RecordBatches.getMaxTimestamp(batches, index);
+            if (RecordBatches.getBaseOffset(batches, index) < range.startOffset()
+                    || RecordBatches.getEndOffset(batches, index) > range.endOffset()) {
+                timestamp = Objects.requireNonNull(searchBatch(batches, index, timestamp, range))
+                        .timestamp();
+            }
+            if (bestIndex < 0 || timestamp > bestTimestamp) {
+                bestIndex = index;
+                bestTimestamp = timestamp;
+            }
+        }
+        return bestIndex < 0 ? null : searchBatch(batches, bestIndex, bestTimestamp, range);
+    }
+
+    /** Combines the results of {@link #findMaxTimestamp} for two ranges, of which {@code earlier} has the lower offsets. */
+    public static @Nullable TimestampMatch selectMaximum(
+            @Nullable TimestampMatch earlier, @Nullable TimestampMatch later) {
+        return earlier == null || (later != null && later.timestamp() > earlier.timestamp()) ? later : earlier;
+    }
+
+    private static boolean overlapsRange(ByteBuf batches, int index, OffsetRange range) {
+        return Math.max(RecordBatches.getBaseOffset(batches, index), range.startOffset())
+                < Math.min(RecordBatches.getEndOffset(batches, index), range.endOffset());
+    }
+
+    /** Returns the first record in {@code range} that reaches {@code timestamp}, or else the first of the maxima. */
+    private static @Nullable TimestampMatch searchBatch(ByteBuf batches, int index, long timestamp, OffsetRange range)
+            throws IOException {
+        long baseOffset = RecordBatches.getBaseOffset(batches, index);
+        int epoch = RecordBatches.getLeaderEpoch(batches, index);
+        if (RecordBatches.hasLogAppendTime(batches, index)) {
+            return new TimestampMatch(
+                    Math.max(baseOffset, range.startOffset()), RecordBatches.getMaxTimestamp(batches, index), epoch);
+        }
+        long baseTimestamp = RecordBatches.getBaseTimestamp(batches, index);
+        long endOffset = Math.min(RecordBatches.getEndOffset(batches, index), range.endOffset());
+        TimestampMatch best = null;
+        RecordScanner scanner = new RecordScanner();
+        try {
+            scanner.openBatch(batches, index, Long.MAX_VALUE);
+            for (long offset = baseOffset;
+                    offset < endOffset && (best == null || best.timestamp() < timestamp);
+                    offset++) {
+                scanner.readRecord();
+                long recordTimestamp = baseTimestamp + scanner.getTimestampDelta();
+                if (offset >= range.startOffset() && (best == null || recordTimestamp > best.timestamp())) {
+                    best = new TimestampMatch(offset, recordTimestamp, epoch);
+                }
+            }
+        } finally {
+            scanner.closeBatch();
+        }
+        return best;
+    }
+}

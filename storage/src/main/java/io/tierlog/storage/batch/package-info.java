@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.storage.batch;
+
+import org.jspecify.annotations.NullMarked;
