@@ -158,7 +158,7 @@ public final class RecordBatches {
             view.limit(viewShift + batchIndex + sizeBytes).position(viewShift + batchIndex + ATTRIBUTES_INDEX);
             crc.reset();
             crc.update(view);
-            checkField(offset, "crc", getCrc(buffer, batchIndex), (int) crc.getValue());
+            checkField(offset, "crc", Integer.toUnsignedLong(getCrc(buffer, batchIndex)), crc.getValue());
             offset = getEndOffset(buffer, batchIndex);
             batchIndex += sizeBytes;
         }
