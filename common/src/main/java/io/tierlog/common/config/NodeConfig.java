@@ -1,0 +1,156 @@
+package io.tierlog.common.config;
+
+import io.tierlog.common.Endpoint;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated settings of one node, with the defaults applied. Both roles accept every key. The factory methods throw
+ * {@link ConfigException}.
+ *
+ * @param dataDirectory absolute
+ * @param controllers the controller RPC addresses by node id; Raft uses the next port
+ * @param listenAddress the Kafka listener of a broker, or the RPC listener of a controller; the node's other ports bind
+ *     to the same host
+ * @param advertisedHost the host at which clients and other nodes reach this node
+ * @param replicationPort unused by a controller
+ * @param storeEndpoint null for Amazon S3; otherwise it implies path-style addressing
+ * @param storeRegion null for the AWS SDK's default
+ * @param localCapacityBytes {@link Long#MAX_VALUE} if only the file system limits the local data
+ */
+public record NodeConfig(
+        Role role,
+        int nodeId,
+        Path dataDirectory,
+        SortedMap<Integer, Endpoint> controllers,
+        Endpoint listenAddress,
+        String advertisedHost,
+        int replicationPort,
+        int httpPort,
+        @Nullable String rack,
+        String storeBucket,
+        @Nullable URI storeEndpoint,
+        @Nullable String storeRegion,
+        long localCapacityBytes,
+        int shardCount,
+        Duration producerIdExpiration) {
+    private static final Endpoint DEFAULT_BROKER_ADDRESS = new Endpoint("127.0.0.1", 9092);
+    private static final int MAX_DEFAULT_SHARD_COUNT = 8;
+
+    /** What a node does. */
+    public enum Role {
+        BROKER,
+        CONTROLLER
+    }
+
+    public NodeConfig {
+        controllers = Collections.unmodifiableSortedMap(new TreeMap<>(controllers));
+    }
+
+    /** Reads a properties file in UTF-8, and ignores the environment. */
+    public static NodeConfig load(Path file) {
+        return parse(ConfigSources.readFile(file));
+    }
+
+    /** Reads {@code file}, if given; variables of {@code environment} such as {@code TIERLOG_NODE_ID} override it. */
+    public static NodeConfig load(@Nullable Path file, Map<String, String> environment) {
+        Map<String, String> values = file == null ? new TreeMap<>() : ConfigSources.readFile(file);
+        values.putAll(ConfigSources.readEnvironment(environment));
+        return parse(values);
+    }
+
+    /** Parses settings by key. A blank value stands for the default. */
+    public static NodeConfig parse(Map<String, String> values) {
+        new TreeMap<>(values).forEach(NodeConfig::validateSetting);
+        Role role = Settings.ROLE.getRequiredValue(values);
+        int nodeId = Settings.NODE_ID.getRequiredValue(values);
+        SortedMap<Integer, Endpoint> controllers = Settings.CONTROLLERS.getRequiredValue(values);
+        Endpoint defaultAddress = role == Role.BROKER ? DEFAULT_BROKER_ADDRESS : controllers.get(nodeId);
+        if (defaultAddress == null) {
+            throw new ConfigException("Invalid setting node.id=%d: a controller needs an entry in controllers=%s"
+                    .formatted(nodeId, values.get(Settings.CONTROLLERS.key())));
+        }
+        Endpoint listenAddress = Settings.LISTEN_ADDRESS.findValue(values).orElse(defaultAddress);
+        int port = listenAddress.port();
+        NodeConfig config = new NodeConfig(
+                role,
+                nodeId,
+                Settings.DATA_DIRECTORY.getRequiredValue(values),
+                controllers,
+                listenAddress,
+                Settings.ADVERTISED_HOST
+                        .findValue(values)
+                        .orElse((role == Role.BROKER ? listenAddress : defaultAddress).host()),
+                Settings.REPLICATION_PORT.findValue(values).orElse(port + 50),
+                Settings.HTTP_PORT.findValue(values).orElse(port + (role == Role.BROKER ? 100 : 2)),
+                Settings.RACK.findValue(values).orElse(null),
+                Settings.STORE_BUCKET.getRequiredValue(values),
+                Settings.STORE_ENDPOINT.findValue(values).orElse(null),
+                Settings.STORE_REGION.findValue(values).orElse(null),
+                Settings.LOCAL_CAPACITY_BYTES.findValue(values).orElse(Long.MAX_VALUE),
+                Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
+                Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)));
+        config.validateAddresses();
+        return config;
+    }
+
+    /** Checks that {@code key} is known and that {@code value} is valid for it, regardless of the other settings. */
+    public static void validateSetting(String key, String value) {
+        Setting<?> setting = Settings.ALL.stream()
+                .filter(candidate -> candidate.key().equals(key))
+                .findFirst()
+                .orElseThrow(() -> ConfigSources.createUnknownSettingException(key, value, getKeys()));
+        Optional<?> _ = setting.findValue(Map.of(key, value));
+    }
+
+    /** Returns the keys of all settings. */
+    public static List<String> getKeys() {
+        return Settings.ALL.stream().map(Setting::key).toList();
+    }
+
+    /** Returns the address at which others reach {@link #listenAddress}. */
+    public Endpoint advertisedAddress() {
+        return new Endpoint(advertisedHost, listenAddress.port());
+    }
+
+    /** Leaves half of the processors to the kernel's network stack, the disk workers and the uploads. */
+    private static int computeDefaultShardCount() {
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_SHARD_COUNT);
+    }
+
+    private void validateAddresses() {
+        if (advertisedHost.equals("0.0.0.0") || advertisedHost.matches("[0:]*::[0:]*")) {
+            throw new ConfigException(
+                    "Invalid setting advertised.host=%s (with listen.address=%s): set it to a host at which clients reach this node"
+                            .formatted(advertisedHost, listenAddress));
+        }
+        Map<Integer, String> usesByPort = new HashMap<>();
+        reservePort(usesByPort, listenAddress.port(), Settings.LISTEN_ADDRESS.key());
+        if (role == Role.BROKER) {
+            reservePort(usesByPort, replicationPort, Settings.REPLICATION_PORT.key());
+        } else {
+            reservePort(usesByPort, listenAddress.port() + 1, "Raft port");
+        }
+        reservePort(usesByPort, httpPort, Settings.HTTP_PORT.key());
+    }
+
+    private void reservePort(Map<Integer, String> usesByPort, int port, String use) {
+        if (port > Endpoint.MAX_PORT) {
+            throw new ConfigException("Invalid setting listen.address=%s: the derived %s=%d exceeds %d"
+                    .formatted(listenAddress, use, port, Endpoint.MAX_PORT));
+        }
+        String otherUse = usesByPort.put(port, use);
+        if (otherUse != null) {
+            throw new ConfigException("Invalid setting %s=%d: %s uses the same port".formatted(use, port, otherUse));
+        }
+    }
+}

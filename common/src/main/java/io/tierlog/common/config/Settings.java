@@ -1,0 +1,132 @@
+package io.tierlog.common.config;
+
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.config.NodeConfig.Role;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The keys of a node's configuration and the syntax of their values. */
+final class Settings {
+    static final Setting<Role> ROLE = new Setting<>("role", Settings::parseRole);
+    static final Setting<Integer> NODE_ID = createIntegerSetting("node.id", Integer.MAX_VALUE);
+    static final Setting<Path> DATA_DIRECTORY =
+            new Setting<>("data.directory", value -> Path.of(value).toAbsolutePath());
+    static final Setting<SortedMap<Integer, Endpoint>> CONTROLLERS =
+            new Setting<>("controllers", Settings::parseControllers);
+    static final Setting<Endpoint> LISTEN_ADDRESS = new Setting<>("listen.address", Endpoint::parse);
+    static final Setting<String> ADVERTISED_HOST = createTextSetting(
+            "advertised.host",
+            "[\\w.-]+|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,7}",
+            "a host name or an IP address, without a port");
+    static final Setting<Integer> REPLICATION_PORT = createIntegerSetting("replication.port", Endpoint.MAX_PORT);
+    static final Setting<Integer> HTTP_PORT = createIntegerSetting("http.port", Endpoint.MAX_PORT);
+    static final Setting<String> RACK =
+            createTextSetting("rack", "\\P{Cntrl}{1,255}", "at most 255 printable characters");
+    static final Setting<String> STORE_BUCKET =
+            createTextSetting("store.bucket", "[\\w.-]{1,255}", "a bucket name, without a scheme or a path");
+    static final Setting<URI> STORE_ENDPOINT = new Setting<>("store.endpoint", Settings::parseStoreEndpoint);
+    static final Setting<String> STORE_REGION =
+            createTextSetting("store.region", "[\\w-]+", "a region name such as us-east-1");
+    static final Setting<Long> LOCAL_CAPACITY_BYTES =
+            new Setting<>("local.capacity.bytes", value -> parsePositiveNumber(value, Long.MAX_VALUE));
+    static final Setting<Integer> SHARD_COUNT = createIntegerSetting("shard.count", 256);
+    static final Setting<Duration> PRODUCER_ID_EXPIRATION = new Setting<>(
+            "producer.id.expiration.ms",
+            value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
+
+    static final List<Setting<?>> ALL = List.of(
+            ROLE,
+            NODE_ID,
+            DATA_DIRECTORY,
+            CONTROLLERS,
+            LISTEN_ADDRESS,
+            ADVERTISED_HOST,
+            REPLICATION_PORT,
+            HTTP_PORT,
+            RACK,
+            STORE_BUCKET,
+            STORE_ENDPOINT,
+            STORE_REGION,
+            LOCAL_CAPACITY_BYTES,
+            SHARD_COUNT,
+            PRODUCER_ID_EXPIRATION);
+
+    private Settings() {}
+
+    private static Setting<Integer> createIntegerSetting(String key, int maximum) {
+        return new Setting<>(key, value -> (int) parsePositiveNumber(value, maximum));
+    }
+
+    private static Setting<String> createTextSetting(String key, String pattern, String expectedForm) {
+        return new Setting<>(key, value -> {
+            if (!value.matches(pattern)) {
+                throw new IllegalArgumentException("expected " + expectedForm);
+            }
+            return value;
+        });
+    }
+
+    private static long parsePositiveNumber(String value, long maximum) {
+        String expectation = "expected an integer from 1 to %d, but got '%s'".formatted(maximum, value);
+        long number;
+        try {
+            number = Long.parseLong(value.strip());
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(expectation, e);
+        }
+        if (number < 1 || number > maximum) {
+            throw new IllegalArgumentException(expectation);
+        }
+        return number;
+    }
+
+    private static Role parseRole(String value) {
+        return switch (value.toLowerCase(Locale.ROOT)) {
+            case "broker" -> Role.BROKER;
+            case "controller" -> Role.CONTROLLER;
+            default -> throw new IllegalArgumentException("expected broker or controller");
+        };
+    }
+
+    private static SortedMap<Integer, Endpoint> parseControllers(String value) {
+        SortedMap<Integer, Endpoint> controllers = new TreeMap<>();
+        for (String entry : value.split(",", -1)) {
+            String[] fields = entry.split("@", -1);
+            if (fields.length != 2) {
+                throw new IllegalArgumentException("expected id@host:port, but got '" + entry + "'");
+            }
+            int id = (int) parsePositiveNumber(fields[0], Integer.MAX_VALUE);
+            Endpoint address = Endpoint.parse(fields[1]);
+            if (address.port() == Endpoint.MAX_PORT) {
+                throw new IllegalArgumentException(
+                        "address=" + address + " leaves no room for Raft, which uses the next port");
+            }
+            controllers.forEach((otherId, other) -> {
+                if (otherId == id) {
+                    throw new IllegalArgumentException("id=" + id + " occurs twice");
+                }
+                if (other.host().equalsIgnoreCase(address.host()) && Math.abs(other.port() - address.port()) < 2) {
+                    throw new IllegalArgumentException(
+                            "addresses %s and %s overlap; each controller also uses the next port, for Raft"
+                                    .formatted(other, address));
+                }
+            });
+            controllers.put(id, address);
+        }
+        return controllers;
+    }
+
+    private static URI parseStoreEndpoint(String value) {
+        URI endpoint = URI.create(value);
+        String scheme = String.valueOf(endpoint.getScheme()).toLowerCase(Locale.ROOT);
+        if (!(scheme.equals("http") || scheme.equals("https")) || endpoint.getHost() == null) {
+            throw new IllegalArgumentException("expected a URL such as https://host:port");
+        }
+        return URI.create(scheme + value.substring(scheme.length()));
+    }
+}

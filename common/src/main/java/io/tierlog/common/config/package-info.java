@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.common.config;
+
+import org.jspecify.annotations.NullMarked;

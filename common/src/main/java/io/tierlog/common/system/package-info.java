@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.common.system;
+
+import org.jspecify.annotations.NullMarked;
