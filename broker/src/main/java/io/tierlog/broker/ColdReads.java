@@ -1,0 +1,194 @@
+package io.tierlog.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of one shard's consumers from outside the tail cache. A read belongs to a client and an offset, not to a
+ * fetch, so a client without a session collects its result with a later fetch. Local and remote reads have separate
+ * memory limits, so that a store outage does not block local ones; at a limit, reads wait in arrival order. Owned by the
+ * shard's event loop.
+ */
+final class ColdReads {
+    /** A read that no fetch has waited for during this time is dropped. */
+    private static final int EXPIRY_TICKS = 30;
+
+    private record Key(String clientKey, PartitionId partitionId, long offset) {}
+
+    private final EventLoop loop;
+    private final Budget localBudget;
+    private final Budget remoteBudget;
+    private final Map<Key, Read> reads = new LinkedHashMap<>();
+
+    ColdReads(EventLoop loop, int limitBytes) {
+        this.loop = loop;
+        this.localBudget = new Budget(limitBytes);
+        this.remoteBudget = new Budget(limitBytes);
+    }
+
+    /** Returns the client's read at {@code offset}, and starts one for up to {@code maxBytes} if there is none. */
+    Read getRead(String clientKey, Replica replica, long offset, int maxBytes) {
+        Key key = new Key(clientKey, replica.getLog().getPartitionId(), offset);
+        Read read = reads.get(key);
+        if (read == null) {
+            Budget budget =
+                    replica.isReadOnlyLeader() || offset < replica.getLog().getStartOffset()
+                            ? remoteBudget
+                            : localBudget;
+            read = new Read(key, replica, budget, Math.min(maxBytes, budget.limitBytes / 8));
+            reads.put(key, read);
+            budget.queue.add(read);
+            budget.startReads();
+        }
+        read.idleTicks = 0;
+        return read;
+    }
+
+    void onTick() {
+        if (!reads.isEmpty()) {
+            List.copyOf(reads.values()).forEach(Read::onTick);
+        }
+    }
+
+    /** The memory of the reads that have started and are not yet collected. */
+    private static final class Budget {
+        private final int limitBytes;
+        private final Set<Read> queue = new LinkedHashSet<>();
+        private long reservedBytes;
+
+        Budget(int limitBytes) {
+            this.limitBytes = limitBytes;
+        }
+
+        void startReads() {
+            while (!queue.isEmpty() && reservedBytes < limitBytes) {
+                Read read = queue.iterator().next();
+                queue.remove(read);
+                read.startRead();
+            }
+        }
+    }
+
+    /** One read, from its request until a fetch takes its batches. */
+    final class Read {
+        private final Key key;
+        private final Replica replica;
+        private final Budget budget;
+        private final int maxBytes;
+        private final List<PartitionWatch> waitingWatches = new ArrayList<>(1);
+        private @Nullable CompletableFuture<ByteBuf> future;
+        private @Nullable ByteBuf batches;
+        private int reservedBytes;
+        private int idleTicks;
+        private boolean removed;
+
+        private Read(Key key, Replica replica, Budget budget, int maxBytes) {
+            this.key = key;
+            this.replica = replica;
+            this.budget = budget;
+            this.maxBytes = maxBytes;
+        }
+
+        /** Returns the size of the batches, or 0 while the read is in progress. */
+        int getSizeBytes() {
+            return batches == null ? 0 : batches.readableBytes();
+        }
+
+        /** Ends a completed read and returns its batches, which the caller releases. */
+        ByteBuf takeBatches() {
+            ByteBuf result = Objects.requireNonNull(batches);
+            batches = null;
+            removeRead();
+            return result;
+        }
+
+        /** Has {@code watch} marked as changed when the read completes or ends. */
+        void addWatch(PartitionWatch watch) {
+            if (!waitingWatches.contains(watch)) {
+                waitingWatches.removeIf(PartitionWatch::isClosed);
+                waitingWatches.add(watch);
+            }
+        }
+
+        private void startRead() {
+            reserveBytes(maxBytes);
+            if (replica.isDeleted() || key.offset() >= replica.getHighWatermark()) {
+                // The replica has changed while the read was queued; the next tick removes it.
+                idleTicks = EXPIRY_TICKS;
+                return;
+            }
+            future = replica.getTieredLog()
+                    .readBatches(
+                            key.offset(),
+                            replica.getHighWatermark(),
+                            maxBytes,
+                            replica.isReadOnlyLeader(),
+                            key.clientKey());
+            loop.handleCompletion(
+                    future,
+                    result -> {
+                        if (removed) {
+                            result.release();
+                            return;
+                        }
+                        batches = result;
+                        idleTicks = 0;
+                        reserveBytes(result.readableBytes());
+                        notifyWatches();
+                        budget.startReads();
+                    },
+                    failure -> removeRead());
+        }
+
+        private void onTick() {
+            boolean awaited = batches == null
+                    && !replica.isDeleted()
+                    && waitingWatches.stream().anyMatch(watch -> watch.isReadingAt(key.offset()));
+            boolean abandoned = future == null && reservedBytes > 0;
+            // A result that blocks other reads is kept only briefly; reading it again is cheap, as it is cached.
+            int expiryTicks = batches != null && !budget.queue.isEmpty() ? EXPIRY_TICKS / 10 : EXPIRY_TICKS;
+            if (abandoned || (!awaited && ++idleTicks >= expiryTicks)) {
+                removeRead();
+            }
+        }
+
+        private void removeRead() {
+            if (removed) {
+                return;
+            }
+            removed = true;
+            reads.remove(key);
+            budget.queue.remove(this);
+            if (future != null) {
+                future.cancel(false);
+            }
+            if (batches != null) {
+                batches.release();
+                batches = null;
+            }
+            reserveBytes(0);
+            notifyWatches();
+            budget.startReads();
+        }
+
+        private void reserveBytes(int sizeBytes) {
+            budget.reservedBytes += sizeBytes - reservedBytes;
+            reservedBytes = sizeBytes;
+        }
+
+        private void notifyWatches() {
+            waitingWatches.forEach(PartitionWatch::markChanged);
+            waitingWatches.clear();
+        }
+    }
+}

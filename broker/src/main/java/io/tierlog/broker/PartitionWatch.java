@@ -1,0 +1,276 @@
+package io.tierlog.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.TailRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a read session: it decides what a fetch returns for it. Owned by the partition's shard. */
+final class PartitionWatch {
+    /** A consumer's position in one partition. */
+    record Position(long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {}
+
+    private static final int MIN_COLD_READ_BYTES = 64 << 10;
+
+    private final SessionPart part;
+    private final Shard shard;
+    private final PartitionId partitionId;
+    private Position position;
+    private @Nullable Replica replica;
+    private int watchIndex;
+    private long reportedHighWatermark = Long.MIN_VALUE;
+    private long reportedLogStartOffset;
+    /** Proves, once complete, that this leader was current after the consumer asked for an offset above its log. */
+    private @Nullable CompletableFuture<Void> confirmation;
+
+    private int confirmedEpoch;
+    private boolean queued;
+    private boolean closed;
+
+    PartitionWatch(SessionPart part, Shard shard, PartitionId partitionId, Position position) {
+        this.part = part;
+        this.shard = shard;
+        this.partitionId = partitionId;
+        this.position = position;
+    }
+
+    void setPosition(Position newPosition) {
+        position = newPosition;
+        cancelConfirmation();
+        markChanged();
+    }
+
+    /** Queues this partition for the session's next round. */
+    void markChanged() {
+        if (!closed) {
+            if (!queued) {
+                queued = true;
+                part.queueWatch(this);
+            }
+            part.notifySession();
+        }
+    }
+
+    void closeWatch() {
+        closed = true;
+        cancelConfirmation();
+        if (replica != null) {
+            replica.removeWatch(this);
+            replica = null;
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean isReadingAt(long offset) {
+        return !closed && replica != null && replica.getRemoteLog().skipGaps(position.fetchOffset()) == offset;
+    }
+
+    int getWatchIndex() {
+        return watchIndex;
+    }
+
+    void setWatchIndex(int index) {
+        watchIndex = index;
+    }
+
+    /** Adds this partition's result to {@code round}, and returns whether the next round must examine it again. */
+    boolean examinePartition(FetchRound round) {
+        try {
+            queued = !closed && examineReplica(resolveReplica(), round);
+        } catch (RequestException e) {
+            round.markUrgent();
+            addError(round, e.getError());
+            queued = true;
+        }
+        return queued;
+    }
+
+    private Replica resolveReplica() {
+        if (replica == null || replica.isDeleted()) {
+            Replica current = shard.getReplica(partitionId);
+            current.addWatch(this);
+            replica = current;
+        }
+        return replica;
+    }
+
+    private boolean examineReplica(Replica current, FetchRound round) {
+        ReadSession.FetchOptions options = round.getOptions();
+        boolean hasRack = options.allowFollower() && !options.clientRack().isEmpty();
+        if (hasRack && current.isReadableFollower()) {
+            current.checkLeaderEpoch(position.leaderEpoch());
+        } else {
+            current.checkLeader(position.leaderEpoch());
+        }
+        PartitionWriter writer = current.getWriter();
+        if (writer != null
+                && !writer.getLeader().isMarkerCommitted()
+                && writer.getLeader().hasMinimumIsr()) {
+            // The high watermark may be lower than the previous leader's until the marker commits, within milliseconds.
+            addError(round, Errors.NOT_LEADER_OR_FOLLOWER);
+            return true;
+        }
+        if (position.fetchOffset() < current.getRemoteLog().logStartOffset()) {
+            return addUrgentResult(round, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+        }
+        if (writer != null
+                && position.lastFetchedEpoch() >= 0
+                && position.lastFetchedEpoch() < current.getState().leaderEpoch()) {
+            LogPosition epochEnd = ClientEpochs.findEpochEnd(current, position.lastFetchedEpoch());
+            if (epochEnd.endOffset() < position.fetchOffset()) {
+                return addUrgentResult(round, current, Errors.NONE, epochEnd, -1);
+            }
+        }
+        long offset = current.getRemoteLog().skipGaps(position.fetchOffset());
+        if (current.isReadOnlyLeader()
+                ? offset > current.getHighWatermark()
+                : offset > current.getLog().getEndOffset()) {
+            return examineOffsetAboveLog(current, round);
+        }
+        int preferredReplicaId = writer != null && hasRack ? findPreferredReplica(current, options.clientRack()) : -1;
+        if (preferredReplicaId >= 0) {
+            return addUrgentResult(round, current, Errors.NONE, null, preferredReplicaId);
+        }
+        if (offset >= current.getHighWatermark()) {
+            addRecords(round, current, Unpooled.EMPTY_BUFFER);
+            return false;
+        }
+        readRecords(current, offset, round);
+        return true;
+    }
+
+    private void readRecords(Replica current, long offset, FetchRound round) {
+        ReplicaLog log = current.getLog();
+        int maxBytes = Math.min(position.maxBytes(), round.getRemainingBytes());
+        TailRange range = current.isReadOnlyLeader() || offset < log.getStartOffset()
+                ? null
+                : log.findTailRange(offset, log.getHighWatermark(), maxBytes);
+        ByteBuf records = Unpooled.EMPTY_BUFFER;
+        if (range == null) {
+            // An equal share of the response lets every cold partition of a wide fetch advance.
+            int shareBytes = Math.max(
+                    round.getMaxBytes() / part.getWatchCount(), Math.min(MIN_COLD_READ_BYTES, round.getMaxBytes()));
+            ColdReads.Read read = shard.getColdReads()
+                    .getRead(
+                            part.getClientKey(),
+                            current,
+                            offset,
+                            Math.max(Math.min(position.maxBytes(), shareBytes), 1));
+            round.markBacklogged();
+            if (read.getSizeBytes() == 0) {
+                read.addWatch(this);
+                round.markAwaitingColdRead();
+            } else if (round.reserveRecords(read.getSizeBytes(), position.maxBytes()) && round.takesRecords()) {
+                records = read.takeBatches();
+            }
+        } else if (round.reserveRecords(range.getSizeBytes(), position.maxBytes())) {
+            if (range.getEndOffset() < log.getHighWatermark()) {
+                round.markBacklogged();
+            }
+            if (round.takesRecords()) {
+                records = shard.getContext().environment().allocator().ioBuffer(range.getSizeBytes());
+                range.copyTo(records);
+            }
+        }
+        addRecords(round, current, records);
+    }
+
+    /** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
+    private boolean examineOffsetAboveLog(Replica current, FetchRound round) {
+        PartitionWriter writer = current.getWriter();
+        if (confirmation != null && confirmation.isDone()) {
+            boolean proven = !confirmation.isCompletedExceptionally()
+                    && confirmedEpoch == current.getState().leaderEpoch();
+            confirmation = null;
+            if (proven) {
+                return addUrgentResult(round, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+            }
+        }
+        if (confirmation == null && writer != null && writer.getLeader().hasMinimumIsr()) {
+            confirmedEpoch = current.getState().leaderEpoch();
+            confirmation = writer.getLeader().confirmLeadership();
+            shard.getLoop().handleCompletion(confirmation, ignored -> markChanged(), failure -> markChanged());
+        }
+        if (confirmation != null) {
+            round.markAwaitingConfirmation();
+        }
+        addError(round, Errors.NOT_LEADER_OR_FOLLOWER);
+        return true;
+    }
+
+    /** Returns an in-sync follower in the client's rack, unless the leader is there, or -1. */
+    private int findPreferredReplica(Replica current, String clientRack) {
+        List<Integer> brokersInRack = current.getState().isr().stream()
+                .filter(brokerId -> {
+                    BrokerRegistration broker = shard.getImage().getBroker(brokerId);
+                    return broker != null
+                            && broker.status() == BrokerRegistration.Status.ACTIVE
+                            && clientRack.equals(broker.rack());
+                })
+                .toList();
+        return brokersInRack.isEmpty()
+                        || brokersInRack.contains(current.getState().leaderId())
+                ? -1
+                : brokersInRack.getFirst();
+    }
+
+    private void addRecords(FetchRound round, Replica current, ByteBuf records) {
+        long highWatermark = current.getHighWatermark();
+        long logStartOffset = current.getRemoteLog().logStartOffset();
+        if (records.isReadable()
+                || highWatermark != reportedHighWatermark
+                || logStartOffset != reportedLogStartOffset) {
+            reportedHighWatermark = highWatermark;
+            reportedLogStartOffset = logStartOffset;
+            round.addEntry(
+                    new ReadSession.PartitionRead(
+                            partitionId, Errors.NONE, highWatermark, logStartOffset, records, null, -1),
+                    position.maxBytes());
+        }
+    }
+
+    private boolean addUrgentResult(
+            FetchRound round,
+            Replica current,
+            Errors error,
+            @Nullable LogPosition divergingPosition,
+            int preferredReplicaId) {
+        reportedHighWatermark = Long.MIN_VALUE;
+        round.markUrgent();
+        round.addEntry(
+                new ReadSession.PartitionRead(
+                        partitionId,
+                        error,
+                        current.getHighWatermark(),
+                        current.getRemoteLog().logStartOffset(),
+                        Unpooled.EMPTY_BUFFER,
+                        divergingPosition,
+                        preferredReplicaId),
+                0);
+        return true;
+    }
+
+    /** Adds an error. Unless the round is marked urgent, the fetch waits, and a later round may replace the error. */
+    private void addError(FetchRound round, Errors error) {
+        reportedHighWatermark = Long.MIN_VALUE;
+        round.addEntry(new ReadSession.PartitionRead(partitionId, error, -1, -1, Unpooled.EMPTY_BUFFER, null, -1), 0);
+    }
+
+    private void cancelConfirmation() {
+        if (confirmation != null) {
+            confirmation.cancel(false);
+            confirmation = null;
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package io.tierlog.broker;
+
+import io.tierlog.storage.batch.RecordBatches;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.replication.PartitionLeader;
+import io.tierlog.storage.AppendedBatch;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.tiering.TieredLog;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write path of one partition in one leader epoch: it admits batches and acknowledges them. Owned by the shard's
+ * event loop.
+ */
+final class PartitionWriter {
+    private static final Duration WRITE_STOP_DURATION = Duration.ofMinutes(1);
+
+    private final Replica replica;
+    private final ReplicaLog log;
+    private final PartitionLeader leader;
+    private final AppendQueue appendQueue;
+    private final SegmentRoller roller;
+    private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
+    private final ArrayDeque<AppendOperation> awaitingSync = new ArrayDeque<>(0);
+    private @Nullable Timer writeStopTimer;
+    private boolean tickRequested;
+
+    PartitionWriter(Replica replica, PartitionLeader leader) {
+        this.replica = replica;
+        this.log = replica.getLog();
+        this.leader = leader;
+        this.appendQueue = replica.getShard().getAppendQueue();
+        this.roller = new SegmentRoller(replica);
+    }
+
+    PartitionLeader getLeader() {
+        return leader;
+    }
+
+    SegmentRoller getRoller() {
+        return roller;
+    }
+
+    /** Appends the batch of {@code operation}, or finds its original if it is a retry; throws if it is refused. */
+    void appendBatch(AppendOperation operation) {
+        if (operation.waitsForIsr() && !leader.hasMinimumIsr()) {
+            throw createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS);
+        }
+        ByteBuf batch = operation.getBatch();
+        AppendedBatch original = log.checkSequence(batch);
+        if (original != null) {
+            operation.setAppended(original.baseOffset(), original.endOffset(), original.maxTimestamp(), 0);
+            return;
+        }
+        int sizeBytes = batch.readableBytes();
+        int delayMs = admitWrite(sizeBytes);
+        long baseOffset = log.getEndOffset();
+        roller.prepareAppend(sizeBytes);
+        leader.appendBatch(batch);
+        appendQueue.countAppend(sizeBytes, log.getEndOffset() - baseOffset);
+        operation.setAppended(
+                baseOffset, log.getEndOffset(), RecordBatches.getMaxTimestamp(batch, batch.readerIndex()), delayMs);
+    }
+
+    /** Completes an appended operation when its batch is committed or, without {@code acks=all}, synced here. */
+    void awaitAcknowledgement(AppendOperation operation) {
+        if (operation.getEndOffset() <= log.getHighWatermark()) {
+            operation.completeAppend(replica.getRemoteLog().logStartOffset());
+            return;
+        }
+        if (!tickRequested) {
+            tickRequested = true;
+            appendQueue.requestTick(this);
+        }
+        if (operation.waitsForIsr()) {
+            awaitingCommit.add(operation);
+        } else {
+            awaitingSync.add(operation);
+            if (operation.getEndOffset() < log.getEndOffset() || awaitingSync.size() == 1) {
+                // The original of a retried batch may be synced already.
+                acknowledgeSynced();
+            }
+        }
+    }
+
+    void acknowledgeCommitted() {
+        acknowledgeBelow(awaitingCommit, log.getHighWatermark());
+    }
+
+    void acknowledgeSynced() {
+        if (!awaitingSync.isEmpty()) {
+            acknowledgeBelow(awaitingSync, log.getSyncedPosition().endOffset());
+        }
+    }
+
+    /** Refuses writes for a while, so that a full stop finds everything uploaded. */
+    void stopWrites() {
+        cancelWriteStop();
+        writeStopTimer = replica.getShard().getLoop().schedule(WRITE_STOP_DURATION, () -> writeStopTimer = null);
+    }
+
+    void onMetadataChanged() {
+        roller.onMetadataChanged();
+        if (!awaitingCommit.isEmpty() && !leader.hasMinimumIsr()) {
+            failOperations(awaitingCommit, createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND));
+        }
+    }
+
+    void onTick() {
+        AppendOperation.expireOperations(awaitingCommit);
+        AppendOperation.expireOperations(awaitingSync);
+        tickRequested = !awaitingCommit.isEmpty() || !awaitingSync.isEmpty();
+        if (tickRequested) {
+            appendQueue.requestTick(this);
+        }
+    }
+
+    /** Fails every waiting acknowledgement, because the next leader may or may not have its batch. */
+    void closeWriter() {
+        roller.cancelTimer();
+        cancelWriteStop();
+        if (!awaitingCommit.isEmpty() || !awaitingSync.isEmpty()) {
+            RequestException failure = replica.createNotLeaderException();
+            failOperations(awaitingCommit, failure);
+            failOperations(awaitingSync, failure);
+        }
+    }
+
+    /** Returns how long to throttle the producer, or throws a retriable error if the write must wait. */
+    private int admitWrite(int sizeBytes) {
+        if (writeStopTimer != null) {
+            throw new RequestException(
+                    Errors.KAFKA_STORAGE_ERROR,
+                    "%s accepts no writes, because the cluster is stopping".formatted(replica));
+        }
+        int delayMs = replica.getTieredLog().getWriteDelayMs(leader.getDiskPressure(), sizeBytes);
+        // A batch has fewer than 2^31 records, so this keeps all of them below the ceiling.
+        boolean belowCeiling = log.getEndOffset() - replica.getRemoteLog().endOffset()
+                < PartitionState.OFFSET_CEILING_DISTANCE - Integer.MAX_VALUE;
+        if (delayMs == TieredLog.REFUSE_WRITE || !belowCeiling) {
+            throw new RequestException(
+                    Errors.KAFKA_STORAGE_ERROR,
+                    "%s accepts no writes until its upload backlog shrinks (backlogBytes=%d)"
+                            .formatted(replica, replica.getTieredLog().getBacklogBytes()));
+        }
+        return delayMs;
+    }
+
+    private void cancelWriteStop() {
+        if (writeStopTimer != null) {
+            writeStopTimer.cancel();
+            writeStopTimer = null;
+        }
+    }
+
+    private void acknowledgeBelow(ArrayDeque<AppendOperation> queue, long offset) {
+        long logStartOffset = replica.getRemoteLog().logStartOffset();
+        while (!queue.isEmpty() && queue.getFirst().getEndOffset() <= offset) {
+            queue.removeFirst().completeAppend(logStartOffset);
+        }
+    }
+
+    private static void failOperations(ArrayDeque<AppendOperation> queue, RequestException failure) {
+        while (!queue.isEmpty()) {
+            queue.removeFirst().failAppend(failure);
+        }
+    }
+
+    private RequestException createSmallIsrException(Errors error) {
+        PartitionState state = replica.getState();
+        return new RequestException(
+                error,
+                "%s has isr=%s, fewer than min.insync.replicas=%d".formatted(replica, state.isr(), state.minIsrSize()));
+    }
+}

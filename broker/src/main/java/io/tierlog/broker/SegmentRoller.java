@@ -1,0 +1,75 @@
+package io.tierlog.broker;
+
+import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.ReplicaLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, on the leader, where segments end: by size, and by age even without further writes. Owned by the shard. */
+final class SegmentRoller {
+    private final Replica replica;
+    private final Shard shard;
+    private final ReplicaLog log;
+    private TopicConfig config;
+    private @Nullable Timer timer;
+    private long segmentStartNanos;
+    private double jitterFraction;
+
+    SegmentRoller(Replica replica) {
+        this.replica = replica;
+        this.shard = replica.getShard();
+        this.log = replica.getLog();
+        this.config = replica.getTopic().config();
+    }
+
+    /** Closes the open segment if a batch of {@code sizeBytes} does not fit, and starts the timer of a new segment. */
+    void prepareAppend(int sizeBytes) {
+        List<LocalSegment> segments = log.getSegments();
+        LocalSegment last = segments.isEmpty() ? null : segments.getLast();
+        if (last != null && !last.isClosed()) {
+            if (last.getSizeBytes() + sizeBytes <= config.segmentBytes()) {
+                return;
+            }
+            closeSegment();
+        }
+        segmentStartNanos = shard.getMonotonicNanos();
+        jitterFraction = shard.getContext().environment().random().nextDouble();
+        scheduleTimer();
+    }
+
+    void closeSegment() {
+        cancelTimer();
+        log.closeSegment();
+        replica.onSegmentsChanged();
+    }
+
+    void onMetadataChanged() {
+        TopicConfig previousConfig = config;
+        config = replica.getTopic().config();
+        if (timer != null
+                && (config.segmentMs() != previousConfig.segmentMs()
+                        || config.segmentJitterMs() != previousConfig.segmentJitterMs())) {
+            scheduleTimer();
+        }
+    }
+
+    void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+
+    private void scheduleTimer() {
+        cancelTimer();
+        // The limit keeps the deadline of an effectively infinite segment.ms from overflowing.
+        long segmentMs = Math.min(config.segmentMs(), Duration.ofDays(36_500).toMillis());
+        long lifetimeMs = segmentMs - (long) (jitterFraction * Math.min(config.segmentJitterMs(), segmentMs));
+        long delayNanos = TimeUnit.MILLISECONDS.toNanos(lifetimeMs) - (shard.getMonotonicNanos() - segmentStartNanos);
+        timer = shard.getLoop().schedule(Math.max(delayNanos, 0), this::closeSegment);
+    }
+}

@@ -1,0 +1,211 @@
+package io.tierlog.broker;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.Topic;
+import io.tierlog.replication.ShardContext;
+import io.tierlog.replication.ShardReplication;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.tiering.ShardTiering;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One event loop and the replicas that it owns. Only {@link #callOnShard} may be called from another thread. */
+final class Shard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
+
+    private final int index;
+    private final int shardCount;
+    private final ShardContext context;
+    private final ShardTiering tiering;
+    private final ShardReplication replication;
+    private final AppendQueue appendQueue;
+    private final ColdReads coldReads;
+    private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
+    private final List<Consumer<MetadataImage>> imageListeners = new CopyOnWriteArrayList<>();
+    private @Nullable MetadataImage image;
+
+    Shard(int index, ShardContext context, ShardTiering tiering, BrokerConfig config) {
+        this.index = index;
+        this.shardCount = config.shardCount();
+        this.context = context;
+        this.tiering = tiering;
+        this.replication = new ShardReplication(context);
+        this.appendQueue = new AppendQueue(this);
+        this.coldReads = new ColdReads(context.loop(), config.coldResultBytes());
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    ShardContext getContext() {
+        return context;
+    }
+
+    EventLoop getLoop() {
+        return context.loop();
+    }
+
+    long getMonotonicNanos() {
+        return context.environment().clock().getMonotonicNanos();
+    }
+
+    ShardReplication getReplication() {
+        return replication;
+    }
+
+    AppendQueue getAppendQueue() {
+        return appendQueue;
+    }
+
+    ColdReads getColdReads() {
+        return coldReads;
+    }
+
+    MetadataImage getImage() {
+        return Objects.requireNonNull(image, "The broker has not registered yet");
+    }
+
+    void addImageListener(Consumer<MetadataImage> listener) {
+        imageListeners.add(listener);
+    }
+
+    Collection<Replica> getReplicas() {
+        return replicas.values();
+    }
+
+    /** Returns the local replica of a partition, and otherwise throws the error that a client should get. */
+    Replica getReplica(PartitionId partitionId) {
+        Replica replica = replicas.get(partitionId);
+        if (replica != null) {
+            return replica;
+        }
+        if (getImage().getPartition(partitionId) == null) {
+            throw new RequestException(
+                    Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
+        }
+        throw new RequestException(
+                Errors.NOT_LEADER_OR_FOLLOWER,
+                "brokerId=%d has no replica of partition=%s".formatted(context.brokerId(), partitionId));
+    }
+
+    /** Runs {@code operation} on this shard and returns its result; a {@link RequestException} that it throws fails it. */
+    <T> CompletableFuture<T> callOnShard(Supplier<CompletableFuture<T>> operation) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        getLoop().execute(() -> {
+            try {
+                getLoop().handleCompletion(operation.get(), result::complete, result::completeExceptionally);
+            } catch (RequestException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    /** Opens, updates and deletes the replicas whose metadata differs from the previous image. */
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
+    void applyImage(MetadataImage newImage, long brokerEpoch) {
+        MetadataImage previousImage = image;
+        image = newImage;
+        replication.updateImage(newImage, brokerEpoch);
+        tiering.updateImage(newImage);
+        context.logStore().setClusterTimeMs(newImage.clusterTimeMs());
+        if (previousImage == null) {
+            deleteUnassignedLogs(newImage);
+            scheduleTick();
+        }
+        if (previousImage == null || previousImage.topics() != newImage.topics()) {
+            for (Topic topic : newImage.topics().values()) {
+                Topic previousTopic = previousImage == null ? null : previousImage.getTopic(topic.topicId());
+                if (topic != previousTopic) {
+                    applyTopic(previousTopic, topic);
+                }
+            }
+            if (previousImage != null && previousImage.topicIdsByName() != newImage.topicIdsByName()) {
+                replicas.keySet().stream()
+                        .filter(id -> newImage.getTopic(id.topicId()) == null)
+                        .toList()
+                        .forEach(this::deleteReplica);
+            }
+        }
+        imageListeners.forEach(listener -> listener.accept(newImage));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void applyTopic(@Nullable Topic previousTopic, Topic topic) {
+        List<Partition> previousPartitions = previousTopic != null && previousTopic.config() == topic.config()
+                ? previousTopic.partitions()
+                : List.of();
+        for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
+            Partition partition = topic.partitions().get(partitionIndex);
+            if (partitionIndex < previousPartitions.size() && previousPartitions.get(partitionIndex) == partition) {
+                continue;
+            }
+            PartitionId partitionId = new PartitionId(topic.topicId(), partitionIndex);
+            if (partitionId.getShardIndex(shardCount) != index) {
+                continue;
+            }
+            if (partition.state().replicas().contains(context.brokerId())) {
+                replicas.computeIfAbsent(
+                                partitionId,
+                                id -> new Replica(this, context.logStore().openLog(id), tiering, topic, partition))
+                        .updateMetadata(topic, partition);
+            } else {
+                deleteReplica(partitionId);
+            }
+        }
+    }
+
+    private void deleteReplica(PartitionId partitionId) {
+        Replica replica = replicas.remove(partitionId);
+        if (replica != null) {
+            replica.deleteReplica();
+        }
+    }
+
+    /** Deletes the logs whose topic was deleted, or whose replica was moved, while this broker was stopped. */
+    private void deleteUnassignedLogs(MetadataImage firstImage) {
+        for (ReplicaLog log : List.copyOf(context.logStore().getLogs())) {
+            Partition partition = firstImage.getPartition(log.getPartitionId());
+            if (partition != null && partition.state().replicas().contains(context.brokerId())) {
+                continue;
+            }
+            if (log.getEndOffset() > log.getStartOffset()
+                    && PartitionState.getGeneration(log.getLastEpoch()) < firstImage.generation()) {
+                LOGGER.warn(
+                        "Keeping the local log of partition={}: the restored metadata does not assign it here, which does not prove that it was deleted",
+                        log.getPartitionId());
+            } else {
+                log.delete();
+            }
+        }
+    }
+
+    private void scheduleTick() {
+        getLoop().schedule(ShardReplication.TICK_INTERVAL, () -> {
+            replication.onTick();
+            appendQueue.onTick();
+            coldReads.onTick();
+            if (replication.hasFollowerDiskPressure()) {
+                replicas.values().forEach(Replica::applyDiskPressure);
+            }
+            scheduleTick();
+        });
+    }
+}

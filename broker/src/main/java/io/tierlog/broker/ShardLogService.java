@@ -1,0 +1,156 @@
+package io.tierlog.broker;
+
+import io.tierlog.storage.batch.BatchValidator;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Routes the calls of one shard's protocol layer to the shards that own the partitions. Owned by the calling shard. */
+final class ShardLogService implements LogService {
+    private final Shard shard;
+    private final List<ShardLink> links;
+    private final BatchValidator validator = new BatchValidator();
+
+    ShardLogService(Shard shard, List<Shard> shards) {
+        this.shard = shard;
+        this.links = shards.stream()
+                .map(owner -> ShardLink.connectShards(shard, owner))
+                .toList();
+    }
+
+    @Override
+    public int getShardIndex() {
+        return shard.getIndex();
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return shard.getLoop();
+    }
+
+    @Override
+    public MetadataImage getImage() {
+        return shard.getImage();
+    }
+
+    @Override
+    public void addImageListener(Consumer<MetadataImage> listener) {
+        shard.addImageListener(listener);
+    }
+
+    @Override
+    public void appendBatch(
+            PartitionId partitionId,
+            int leaderEpoch,
+            ByteBuf records,
+            boolean waitForIsr,
+            int timeoutMs,
+            AppendCallback callback) {
+        boolean useLogAppendTime;
+        try {
+            Topic topic = shard.getImage().getTopic(partitionId.topicId());
+            if (topic == null) {
+                throw new RequestException(
+                        Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
+            }
+            useLogAppendTime = topic.config().useLogAppendTime();
+            validator.validateBatch(
+                    records,
+                    topic.config().maxMessageBytes(),
+                    useLogAppendTime ? shard.getContext().environment().clock().getWallClockMillis() : -1);
+        } catch (RequestException e) {
+            records.release();
+            callback.onFailed(e);
+            return;
+        }
+        new AppendOperation(
+                        getLink(partitionId),
+                        partitionId,
+                        leaderEpoch,
+                        records,
+                        waitForIsr,
+                        useLogAppendTime,
+                        timeoutMs,
+                        callback)
+                .submitAppend();
+    }
+
+    @Override
+    public ReadSession openReadSession(String clientKey) {
+        return new ShardedReadSession(shard, links, clientKey);
+    }
+
+    @Override
+    public CompletableFuture<ListedOffset> listOffset(
+            PartitionId partitionId, int leaderEpoch, long timestamp, int timeoutMs) {
+        return runLeaderRequest(
+                partitionId,
+                leaderEpoch,
+                timeoutMs,
+                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(request, timestamp));
+    }
+
+    @Override
+    public CompletableFuture<LogPosition> findEpochEnd(PartitionId partitionId, int leaderEpoch, int requestedEpoch) {
+        Shard owner = getLink(partitionId).owner();
+        return owner.callOnShard(() -> {
+            Replica replica = owner.getReplica(partitionId);
+            replica.checkLeader(leaderEpoch);
+            return CompletableFuture.completedFuture(ClientEpochs.findEpochEnd(replica, requestedEpoch));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Long> deleteRecords(PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs) {
+        return runLeaderRequest(
+                partitionId,
+                leaderEpoch,
+                timeoutMs,
+                (LeaderRequest<Long> request) -> LogAdministration.deleteRecords(request, offset));
+    }
+
+    @Override
+    public CompletableFuture<Void> flushPartition(PartitionId partitionId, boolean stopWrites, int timeoutMs) {
+        return runLeaderRequest(
+                        partitionId,
+                        -1,
+                        timeoutMs,
+                        (LeaderRequest<Long> request) -> LogAdministration.flushPartition(request, stopWrites))
+                .thenAccept(remoteEndOffset -> {});
+    }
+
+    @Override
+    public CompletableFuture<List<ReplicaStatus>> describeReplicas() {
+        CompletableFuture<List<ReplicaStatus>> result = CompletableFuture.completedFuture(List.of());
+        for (ShardLink link : links) {
+            Shard owner = link.owner();
+            result = result.thenCombine(
+                    owner.callOnShard(() -> CompletableFuture.completedFuture(
+                            owner.getReplicas().stream().map(Replica::getStatus).toList())),
+                    (first, second) ->
+                            Stream.concat(first.stream(), second.stream()).toList());
+        }
+        return result;
+    }
+
+    private <T> CompletableFuture<T> runLeaderRequest(
+            PartitionId partitionId, int leaderEpoch, int timeoutMs, Consumer<LeaderRequest<T>> operation) {
+        Shard owner = getLink(partitionId).owner();
+        return owner.callOnShard(
+                () -> LeaderRequest.runRequest(owner.getReplica(partitionId), leaderEpoch, timeoutMs, operation));
+    }
+
+    private ShardLink getLink(PartitionId partitionId) {
+        return links.get(partitionId.getShardIndex(links.size()));
+    }
+}

@@ -1,0 +1,298 @@
+package io.tierlog.broker;
+
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read session across shards. A fetch runs in rounds: each shard examines its changed partitions, and if their results
+ * do not end the fetch, the next change starts another round. Owned by the shard that opened it.
+ */
+final class ShardedReadSession implements ReadSession {
+    /** Bounds the memory of one response, whatever the client asks for. */
+    private static final int MAX_RESPONSE_BYTES = 64 << 20;
+    /** How long a fetch may outlast its {@code maxWaitMs} for a cold read or a confirmation. */
+    private static final Duration GRACE_PERIOD = Duration.ofMillis(1_500);
+
+    private final Shard shard;
+    private final List<PartHandle> parts;
+    /** The latest result of each partition in the rounds of the current fetch. */
+    private final Map<PartitionId, FetchRound.Entry> entries = new LinkedHashMap<>();
+
+    private final List<FetchRound> rounds = new ArrayList<>();
+    private @Nullable Fetch fetch;
+    private long nextRoundNanos;
+    private int pendingRoundCount;
+    private boolean roundScheduled;
+    private boolean changed;
+    private boolean closed;
+
+    ShardedReadSession(Shard shard, List<ShardLink> links, String clientKey) {
+        this.shard = shard;
+        this.parts = links.stream().map(link -> new PartHandle(link, clientKey)).toList();
+        this.nextRoundNanos = shard.getMonotonicNanos();
+    }
+
+    @Override
+    public void updatePartition(
+            PartitionId partitionId, long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {
+        addUpdate(new SessionPart.Update(
+                partitionId,
+                new PartitionWatch.Position(fetchOffset, leaderEpoch, lastFetchedEpoch, Math.max(maxBytes, 0))));
+    }
+
+    @Override
+    public void removePartition(PartitionId partitionId) {
+        addUpdate(new SessionPart.Update(partitionId, null));
+    }
+
+    @Override
+    public void fetchRecords(FetchOptions options, Consumer<List<PartitionRead>> callback) {
+        if (closed) {
+            callback.accept(List.of());
+            return;
+        }
+        fetch = new Fetch(options, callback);
+        requestRound();
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        parts.stream()
+                .filter(handle -> handle.used)
+                .forEach(handle -> handle.link.requests().postTask(handle.part::closePart));
+        releaseRecords();
+        entries.clear();
+        if (fetch != null) {
+            completeFetch(fetch, List.of());
+        }
+    }
+
+    private void addUpdate(SessionPart.Update update) {
+        PartHandle handle = parts.get(update.partitionId().getShardIndex(parts.size()));
+        handle.used = true;
+        handle.updates.add(update);
+    }
+
+    /** Starts a round at the end of the loop iteration, or when the pacing allows. */
+    private void requestRound() {
+        changed = true;
+        if (fetch == null || roundScheduled || pendingRoundCount > 0) {
+            return;
+        }
+        roundScheduled = true;
+        long delayNanos = nextRoundNanos - shard.getMonotonicNanos();
+        if (delayNanos > 0) {
+            shard.getLoop().schedule(delayNanos, this::startRound);
+        } else {
+            shard.getLoop().execute(this::startRound);
+        }
+    }
+
+    private void startRound() {
+        roundScheduled = false;
+        Fetch current = fetch;
+        if (current == null) {
+            return;
+        }
+        changed = false;
+        nextRoundNanos =
+                shard.getMonotonicNanos() + shard.getReplication().getPacing().getFetchIntervalNanos();
+        int usedPartCount = (int) parts.stream().filter(handle -> handle.used).count();
+        boolean takesRecords = current.takesRecords;
+        // One extra count keeps the round open while a local part answers within this call.
+        pendingRoundCount = usedPartCount + 1;
+        for (PartHandle handle : parts) {
+            if (handle.used) {
+                handle.startRound(new FetchRound(current.options, takesRecords, current.maxBytes / usedPartCount));
+            }
+        }
+        countRound(takesRecords);
+    }
+
+    private void onRoundCompleted(FetchRound round) {
+        rounds.add(round);
+        countRound(round.takesRecords());
+    }
+
+    private void countRound(boolean tookRecords) {
+        if (--pendingRoundCount > 0) {
+            return;
+        }
+        // The order decides which oversized batch is returned, so it must not always favor one shard.
+        Collections.rotate(
+                rounds,
+                rounds.size() < 2
+                        ? 0
+                        : shard.getContext().environment().random().nextInt(rounds.size()));
+        rounds.forEach(round ->
+                round.getEntries().forEach(entry -> entries.put(entry.read().partitionId(), entry)));
+        if (fetch == null) {
+            releaseRecords();
+        } else {
+            evaluateRounds(fetch, tookRecords);
+        }
+        rounds.clear();
+    }
+
+    private void evaluateRounds(Fetch current, boolean tookRecords) {
+        long recordBytes = 0;
+        boolean urgent = false;
+        boolean backlogged = false;
+        boolean awaitingColdRead = false;
+        boolean awaitingConfirmation = false;
+        for (FetchRound round : rounds) {
+            recordBytes += round.getRecordBytes();
+            urgent |= round.isUrgent();
+            backlogged |= round.isBacklogged();
+            awaitingColdRead |= round.isAwaitingColdRead();
+            awaitingConfirmation |= round.isAwaitingConfirmation();
+        }
+        if (backlogged) {
+            nextRoundNanos = shard.getMonotonicNanos();
+        }
+        boolean satisfied = urgent || (recordBytes > 0 && (backlogged || recordBytes >= current.options.minBytes()));
+        boolean extended =
+                !current.graceExpired && (awaitingConfirmation || (awaitingColdRead && recordBytes == 0 && !urgent));
+        if (extended || !(satisfied || current.expired)) {
+            releaseRecords();
+            current.startTimer();
+            if (changed) {
+                requestRound();
+            }
+        } else if (tookRecords || recordBytes == 0) {
+            completeFetch(current, takeReads(current.maxBytes));
+        } else {
+            current.takesRecords = true;
+            nextRoundNanos = shard.getMonotonicNanos();
+            requestRound();
+        }
+    }
+
+    /** Returns the results, without the records that exceed a limit; their partitions offer them again. */
+    private List<PartitionRead> takeReads(int maxBytes) {
+        List<PartitionRead> reads = new ArrayList<>(entries.size());
+        long totalBytes = 0;
+        FetchRound.Entry oversized = null;
+        for (FetchRound.Entry entry : entries.values()) {
+            if (oversized == null && entry.read().records().readableBytes() > entry.maxBytes()) {
+                // A batch above its partition's limit is allowed only as the first one of the response.
+                oversized = entry;
+                reads.add(entry.read());
+                totalBytes = entry.read().records().readableBytes();
+            }
+        }
+        for (FetchRound.Entry entry : entries.values()) {
+            int sizeBytes = entry.read().records().readableBytes();
+            if (oversized != null
+                    && entry.read().partitionId().equals(oversized.read().partitionId())) {
+                continue;
+            }
+            boolean fits = totalBytes == 0 || (sizeBytes <= entry.maxBytes() && totalBytes + sizeBytes <= maxBytes);
+            reads.add(fits ? entry.read() : dropRecords(entry.read()));
+            totalBytes += fits ? sizeBytes : 0;
+        }
+        entries.clear();
+        return reads;
+    }
+
+    private void releaseRecords() {
+        entries.replaceAll((partitionId, entry) -> new FetchRound.Entry(dropRecords(entry.read()), entry.maxBytes()));
+    }
+
+    private static PartitionRead dropRecords(PartitionRead read) {
+        if (!read.records().isReadable()) {
+            return read;
+        }
+        read.records().release();
+        return new PartitionRead(
+                read.partitionId(),
+                read.error(),
+                read.highWatermark(),
+                read.logStartOffset(),
+                Unpooled.EMPTY_BUFFER,
+                null,
+                -1);
+    }
+
+    private void completeFetch(Fetch current, List<PartitionRead> reads) {
+        fetch = null;
+        if (current.timer != null) {
+            current.timer.cancel();
+        }
+        current.callback.accept(reads);
+    }
+
+    /** The session's side of one {@link SessionPart}. */
+    private final class PartHandle {
+        private final ShardLink link;
+        private final SessionPart part;
+        private List<SessionPart.Update> updates = new ArrayList<>();
+        private boolean used;
+
+        PartHandle(ShardLink link, String clientKey) {
+            this.link = link;
+            this.part = new SessionPart(
+                    link.owner(), clientKey, () -> link.responses().postTask(ShardedReadSession.this::requestRound));
+        }
+
+        void startRound(FetchRound round) {
+            List<SessionPart.Update> roundUpdates = updates;
+            updates = new ArrayList<>();
+            link.requests().postTask(() -> {
+                part.runRound(roundUpdates, round);
+                link.responses().postTask(() -> onRoundCompleted(round));
+            });
+        }
+    }
+
+    /** One pending fetch. */
+    private final class Fetch {
+        private final FetchOptions options;
+        private final Consumer<List<PartitionRead>> callback;
+        private final int maxBytes;
+        private final long startNanos = shard.getMonotonicNanos();
+        /** False while the rounds only measure whether {@code minBytes} are available. */
+        private boolean takesRecords;
+
+        private boolean expired;
+        private boolean graceExpired;
+        private @Nullable Timer timer;
+
+        Fetch(FetchOptions options, Consumer<List<PartitionRead>> callback) {
+            this.options = options;
+            this.callback = callback;
+            this.maxBytes = Math.clamp(options.maxBytes(), 0, MAX_RESPONSE_BYTES);
+            this.expired = options.maxWaitMs() <= 0 || options.minBytes() <= 0;
+            this.takesRecords = expired || options.minBytes() == 1;
+        }
+
+        void startTimer() {
+            if (timer == null) {
+                long delayNanos = expired
+                        ? GRACE_PERIOD.toNanos()
+                        : TimeUnit.MILLISECONDS.toNanos(options.maxWaitMs()) - (shard.getMonotonicNanos() - startNanos);
+                timer = shard.getLoop().schedule(Math.max(delayNanos, 0), () -> {
+                    timer = null;
+                    graceExpired = expired;
+                    expired = true;
+                    takesRecords = true;
+                    requestRound();
+                });
+            }
+        }
+    }
+}

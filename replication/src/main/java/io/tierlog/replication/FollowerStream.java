@@ -1,0 +1,254 @@
+package io.tierlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.util.collection.IntObjectHashMap;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The follower's end of the stream to one shard of one leader. It reconnects for as long as it has partitions. Owned by
+ * the shard's event loop.
+ */
+final class FollowerStream implements ConnectionHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FollowerStream.class);
+    private static final int KEEPALIVE_TICKS = 3;
+    private static final int TIMEOUT_TICKS = 30;
+
+    private final ShardReplication shard;
+    private final ShardContext context;
+    private final Endpoint address;
+    private final int leaderShardIndex;
+    private final IntObjectHashMap<PartitionFollower> followers = new IntObjectHashMap<>();
+    private final ArrayDeque<ByteBuf> receivedFrames = new ArrayDeque<>();
+    private @Nullable Connection connection;
+    private @Nullable ByteBuf frame;
+    private int nextHandle;
+    private int consumedBytes;
+    /** The size of the first received frame, of which a part may have been read. */
+    private int currentFrameBytes;
+
+    private long receivedProbe;
+    private int ticksSinceReceive;
+    private int ticksSinceSend;
+    private boolean flushScheduled;
+    private boolean waitingForSpace;
+
+    FollowerStream(ShardReplication shard, Endpoint address, int leaderShardIndex) {
+        this.shard = shard;
+        this.context = shard.getContext();
+        this.address = address;
+        this.leaderShardIndex = leaderShardIndex;
+    }
+
+    /** Subscribes {@code follower}, whose log is synced up to {@code position}, and returns its handle. */
+    int subscribePartition(PartitionFollower follower, PartitionId partitionId, int leaderEpoch, LogPosition position) {
+        if (connection == null) {
+            openConnection();
+        }
+        int handle = nextHandle++;
+        followers.put(handle, follower);
+        ByteBuf message = getFrame().writeByte(PullProtocol.SUBSCRIBE).writeInt(handle);
+        PullProtocol.writePartitionId(message, partitionId);
+        PullProtocol.writePosition(message.writeInt(leaderEpoch), position);
+        return handle;
+    }
+
+    /** Ends a subscription. The leader learns of it before any later probe answer, which so no longer confirms its epoch. */
+    void unsubscribePartition(int handle) {
+        if (followers.remove(handle) != null) {
+            getFrame().writeByte(PullProtocol.UNSUBSCRIBE).writeInt(handle);
+        }
+    }
+
+    void reportProgress(int handle, LogPosition position) {
+        PullProtocol.writePosition(getFrame().writeByte(PullProtocol.PROGRESS).writeInt(handle), position);
+    }
+
+    /** Returns false once the stream has no partitions and is closed. */
+    boolean onTick() {
+        if (followers.isEmpty()) {
+            closeConnection();
+            return false;
+        }
+        if (!waitingForSpace && ++ticksSinceReceive >= TIMEOUT_TICKS) {
+            closeConnection();
+        } else if (++ticksSinceSend >= KEEPALIVE_TICKS) {
+            requestPull();
+        }
+        return true;
+    }
+
+    @Override
+    public void onFrame(ByteBuf received) {
+        ticksSinceReceive = 0;
+        receivedFrames.add(received.retain());
+        if (!waitingForSpace) {
+            processFrames();
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        closeConnection();
+    }
+
+    private void openConnection() {
+        connection = context.environment().network().connect(address, leaderShardIndex, context.loop(), this);
+        consumedBytes = PullProtocol.WINDOW_BYTES;
+        receivedProbe = 0;
+        ticksSinceReceive = 0;
+        ByteBuf message = getFrame().writeByte(PullProtocol.HELLO);
+        PullProtocol.writePreamble(message, shard.getImage().clusterId());
+        message.writeInt(context.brokerId())
+                .writeLong(shard.getBrokerEpoch())
+                .writeLong(shard.allocateConnectionNumber());
+    }
+
+    private void closeConnection() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+        if (frame != null) {
+            frame.release();
+            frame = null;
+        }
+        receivedFrames.forEach(ByteBuf::release);
+        receivedFrames.clear();
+        currentFrameBytes = 0;
+        List<PartitionFollower> disconnected = new ArrayList<>(followers.values());
+        followers.clear();
+        disconnected.forEach(PartitionFollower::onDisconnected);
+    }
+
+    private ByteBuf getFrame() {
+        requestPull();
+        if (frame == null) {
+            frame = context.environment().allocator().ioBuffer();
+        }
+        return frame;
+    }
+
+    private void requestPull() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            context.loop().execute(this::sendPull);
+        }
+    }
+
+    private void sendPull() {
+        if (connection != null) {
+            ByteBuf completed = getFrame()
+                    .writeByte(PullProtocol.PULL)
+                    .writeInt(consumedBytes)
+                    .writeLong(receivedProbe)
+                    .writeFloat((float) context.diskPressure().getAsDouble());
+            frame = null;
+            consumedBytes = 0;
+            ticksSinceSend = 0;
+            connection.send(completed);
+        }
+        flushScheduled = false;
+    }
+
+    private void processFrames() {
+        try {
+            while (!receivedFrames.isEmpty()) {
+                ByteBuf received = receivedFrames.getFirst();
+                currentFrameBytes = Math.max(currentFrameBytes, received.readableBytes());
+                while (received.isReadable()) {
+                    if (!handleMessage(received)) {
+                        waitForSpace();
+                        return;
+                    }
+                }
+                receivedFrames.removeFirst().release();
+                consumedBytes += currentFrameBytes;
+                currentFrameBytes = 0;
+            }
+            if (consumedBytes >= PullProtocol.WINDOW_BYTES / 8) {
+                requestPull();
+            }
+        } catch (CorruptDataException e) {
+            LOGGER.warn("Closing the replication stream to {}: {}", address, e.getMessage());
+            closeConnection();
+        }
+    }
+
+    private void waitForSpace() {
+        waitingForSpace = true;
+        context.logStore().runWhenSpaceIsFreed(() -> {
+            waitingForSpace = false;
+            processFrames();
+        });
+    }
+
+    /** Handles the next message, or leaves it unread and returns false if the log store has no capacity for it. */
+    private boolean handleMessage(ByteBuf received) throws CorruptDataException {
+        int messageIndex = received.readerIndex();
+        byte type = PullProtocol.readMessageType(received);
+        if (type == PullProtocol.PROBE) {
+            receivedProbe = received.readLong();
+            requestPull();
+            return true;
+        }
+        PartitionFollower follower = followers.get(received.readInt());
+        switch (type) {
+            case PullProtocol.BATCHES -> {
+                boolean startsSegment = received.readBoolean();
+                ByteBuf batches = PullProtocol.readSizedBytes(received);
+                if (follower != null) {
+                    if (!context.logStore().hasAppendCapacity(batches.readableBytes())) {
+                        received.readerIndex(messageIndex);
+                        return false;
+                    }
+                    shard.getPacing().countAppend();
+                    follower.appendBatches(batches, startsSegment);
+                }
+            }
+            case PullProtocol.HIGH_WATERMARK -> {
+                long highWatermark = received.readLong();
+                if (follower != null) {
+                    follower.advanceHighWatermark(highWatermark);
+                }
+            }
+            case PullProtocol.MARKER -> {
+                int epoch = received.readInt();
+                if (follower != null) {
+                    follower.appendMarker(epoch);
+                }
+            }
+            case PullProtocol.TRUNCATE -> {
+                LogPosition epochEnd = PullProtocol.readPosition(received);
+                if (follower != null) {
+                    follower.truncateLog(epochEnd);
+                }
+            }
+            case PullProtocol.RESET -> {
+                LogPosition position = PullProtocol.readPosition(received);
+                ByteBuf snapshot = PullProtocol.readSizedBytes(received);
+                if (follower != null) {
+                    follower.resetLog(position, ByteBufUtil.getBytes(snapshot));
+                }
+            }
+            case PullProtocol.END -> {
+                if (follower != null) {
+                    follower.onDisconnected();
+                }
+            }
+            default -> throw PullProtocol.createUnexpectedTypeException(type);
+        }
+        return true;
+    }
+}

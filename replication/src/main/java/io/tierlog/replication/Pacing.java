@@ -1,0 +1,34 @@
+package io.tierlog.replication;
+
+/**
+ * How long one shard lets work accumulate. At low load nothing waits. Under load, syncs, pull responses and fetch
+ * responses keep a minimum interval, so that each carries many batches. Owned by the shard's event loop.
+ */
+public final class Pacing {
+    private static final int IDLE_BATCHES_PER_TICK = 200;
+    private static final int BUSY_BATCHES_PER_TICK = 1_000;
+    private static final long MAX_REPLICATION_INTERVAL_NANOS = 1_000_000;
+    private static final long MAX_FETCH_INTERVAL_NANOS = 4_000_000;
+
+    private int batchCount;
+    private double loadFraction;
+
+    /** Counts one append of a leader or a follower. */
+    void countAppend() {
+        batchCount++;
+    }
+
+    void onTick() {
+        loadFraction = Math.clamp(
+                (double) (batchCount - IDLE_BATCHES_PER_TICK) / (BUSY_BATCHES_PER_TICK - IDLE_BATCHES_PER_TICK), 0, 1);
+        batchCount = 0;
+    }
+
+    long getReplicationIntervalNanos() {
+        return (long) (loadFraction * MAX_REPLICATION_INTERVAL_NANOS);
+    }
+
+    public long getFetchIntervalNanos() {
+        return (long) (loadFraction * MAX_FETCH_INTERVAL_NANOS);
+    }
+}

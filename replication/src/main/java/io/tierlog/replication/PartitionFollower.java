@@ -1,0 +1,96 @@
+package io.tierlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.storage.ReplicaLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One subscription of a follower: it applies the leader's messages to the log. Owned by the shard's event loop. */
+final class PartitionFollower {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionFollower.class);
+
+    private final ReplicatedLog replica;
+    private final ReplicaLog log;
+    private final FollowerStream stream;
+    private final int leaderEpoch;
+    private int handle;
+    private boolean accepted;
+
+    PartitionFollower(ReplicatedLog replica, FollowerStream stream) {
+        this.replica = replica;
+        this.log = replica.getLog();
+        this.stream = stream;
+        this.leaderEpoch = replica.getState().leaderEpoch();
+    }
+
+    /** Subscribes at the end of the log, which must be synced. */
+    void startFollowing() {
+        handle = stream.subscribePartition(this, log.getPartitionId(), leaderEpoch, replica.getEndPosition());
+    }
+
+    void stopFollowing() {
+        stream.unsubscribePartition(handle);
+    }
+
+    boolean isAccepted() {
+        return accepted;
+    }
+
+    void onDisconnected() {
+        replica.restartRoleLater();
+    }
+
+    void onSynced() {
+        stream.reportProgress(handle, log.getSyncedPosition());
+    }
+
+    void appendMarker(int epoch) throws CorruptDataException {
+        if (epoch <= log.getLastEpoch() || epoch > leaderEpoch) {
+            throw new CorruptDataException("Marker epoch=%d is outside (lastEpoch=%d, leaderEpoch=%d] (partition=%s)"
+                    .formatted(epoch, log.getLastEpoch(), leaderEpoch, log.getPartitionId()));
+        }
+        log.appendMarker(epoch);
+        replica.getListener().onSegmentsChanged();
+    }
+
+    void appendBatches(ByteBuf batches, boolean startsSegment) throws CorruptDataException {
+        if (startsSegment) {
+            log.closeSegment();
+        }
+        log.appendAsFollower(batches);
+        if (startsSegment) {
+            replica.getListener().onSegmentsChanged();
+        }
+    }
+
+    void advanceHighWatermark(long leaderHighWatermark) {
+        accepted = true;
+        log.advanceHighWatermark(Math.min(leaderHighWatermark, log.getEndOffset()));
+        replica.getListener().onCommitted();
+    }
+
+    void truncateLog(LogPosition leaderEpochEnd) {
+        LogPosition position = EpochHistory.findTruncationPosition(
+                log.getEpochs(), log.getStartOffset(), log.getEndOffset(), leaderEpochEnd);
+        if (position.endOffset() < log.getHighWatermark()) {
+            // Only more disk faults than the minimum ISR size tolerates lead here. This may be the last copy.
+            LOGGER.error(
+                    "Keeping the log of partition={}: the leader (leaderEpoch={}) lacks the committed offsets [{}, {})",
+                    log.getPartitionId(),
+                    leaderEpoch,
+                    position.endOffset(),
+                    log.getHighWatermark());
+            replica.restartRoleLater();
+            return;
+        }
+        LOGGER.debug("Truncating partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
+        replica.rewindLog(() -> log.truncate(position));
+    }
+
+    void resetLog(LogPosition position, byte[] producerSnapshot) {
+        LOGGER.debug("Resetting partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
+        replica.rewindLog(() -> log.reset(position, producerSnapshot));
+    }
+}

@@ -1,0 +1,130 @@
+package io.tierlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
+import java.util.UUID;
+
+/**
+ * The messages of a replication stream. A frame holds any number of them, each a type byte and its fields.
+ *
+ * <p>A follower subscribes to a partition under a handle that it never reuses on the stream, so a message for an ended
+ * subscription is recognized and ignored. The leader sends only as many bytes as the follower's pulls have granted.
+ */
+final class PullProtocol {
+    static final short VERSION = 1;
+
+    /** Follower, first: protocol version, cluster id, broker id, broker epoch, connection number. */
+    static final byte HELLO = 1;
+    /** Follower: handle, partition, leader epoch, synced end position. */
+    static final byte SUBSCRIBE = 2;
+    /** Follower: handle. */
+    static final byte UNSUBSCRIBE = 3;
+    /** Follower: handle, synced position. */
+    static final byte PROGRESS = 4;
+    /** Follower, last in each frame: granted bytes, last probe received, disk pressure. */
+    static final byte PULL = 5;
+
+    /** Leader, ending the subscription: handle, the leader's end position of the epoch at which the logs diverge. */
+    static final byte TRUNCATE = 11;
+    /** Leader, ending the subscription: handle, position, size, producer snapshot. */
+    static final byte RESET = 12;
+    /** Leader: handle, epoch. */
+    static final byte MARKER = 13;
+    /** Leader: handle, whether the first batch starts a segment, size, batches. */
+    static final byte BATCHES = 14;
+    /** Leader: handle, high watermark. The first one tells the follower that its log is a prefix of the leader's. */
+    static final byte HIGH_WATERMARK = 15;
+    /** Leader: probe number, which the next pull returns. */
+    static final byte PROBE = 16;
+    /** Leader, ending the subscription of a broker that is no longer a replica: handle. */
+    static final byte END = 17;
+
+    /** The bytes that a leader may send ahead of the follower's appends. */
+    static final int WINDOW_BYTES = 16 << 20;
+
+    private PullProtocol() {}
+
+    static void writeId(ByteBuf frame, UUID id) {
+        frame.writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
+    }
+
+    static UUID readId(ByteBuf frame) {
+        return new UUID(frame.readLong(), frame.readLong());
+    }
+
+    static void writePartitionId(ByteBuf frame, PartitionId partitionId) {
+        writeId(frame, partitionId.topicId());
+        frame.writeInt(partitionId.index());
+    }
+
+    static PartitionId readPartitionId(ByteBuf frame) {
+        return new PartitionId(readId(frame), frame.readInt());
+    }
+
+    static void writePosition(ByteBuf frame, LogPosition position) {
+        frame.writeInt(position.epoch()).writeLong(position.endOffset());
+    }
+
+    static LogPosition readPosition(ByteBuf frame) {
+        return new LogPosition(frame.readInt(), frame.readLong());
+    }
+
+    /** Writes the protocol version and the cluster id, with which every connection begins. */
+    static void writePreamble(ByteBuf frame, UUID clusterId) {
+        writeId(frame.writeShort(VERSION), clusterId);
+    }
+
+    static void checkPreamble(ByteBuf frame, UUID expectedClusterId) throws CorruptDataException {
+        short version = frame.readShort();
+        if (version != VERSION) {
+            throw new CorruptDataException(
+                    "The peer uses replication protocol version=%d; this broker supports version=%d"
+                            .formatted(version, VERSION));
+        }
+        UUID clusterId = readId(frame);
+        if (!clusterId.equals(expectedClusterId)) {
+            throw new CorruptDataException(
+                    "The peer belongs to clusterId=%s, not to clusterId=%s".formatted(clusterId, expectedClusterId));
+        }
+    }
+
+    /** Reads a message type, and checks that the frame holds the message's fixed-size fields. */
+    static byte readMessageType(ByteBuf frame) throws CorruptDataException {
+        byte type = frame.readByte();
+        checkReadable(
+                frame,
+                switch (type) {
+                    case HELLO -> 38;
+                    case SUBSCRIBE -> 40;
+                    case UNSUBSCRIBE, END -> 4;
+                    case PROGRESS, PULL, TRUNCATE -> 16;
+                    case RESET -> 20;
+                    case MARKER, PROBE -> 8;
+                    case BATCHES -> 9;
+                    case HIGH_WATERMARK -> 12;
+                    default -> throw createUnexpectedTypeException(type);
+                });
+        return type;
+    }
+
+    /** Reads a size and returns that many bytes, without a copy. */
+    static ByteBuf readSizedBytes(ByteBuf frame) throws CorruptDataException {
+        int sizeBytes = frame.readInt();
+        checkReadable(frame, sizeBytes);
+        return frame.readSlice(sizeBytes);
+    }
+
+    static void checkReadable(ByteBuf frame, int sizeBytes) throws CorruptDataException {
+        if (sizeBytes < 0 || sizeBytes > frame.readableBytes()) {
+            throw new CorruptDataException(
+                    "A replication message needs sizeBytes=%d, but the frame has readableBytes=%d"
+                            .formatted(sizeBytes, frame.readableBytes()));
+        }
+    }
+
+    static CorruptDataException createUnexpectedTypeException(byte type) {
+        return new CorruptDataException("Unexpected replication message type=" + type);
+    }
+}

@@ -1,0 +1,194 @@
+package io.tierlog.replication;
+
+import io.tierlog.storage.batch.RecordBatches;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.SegmentRepair;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the damaged segments of one replica that are not yet uploaded with the batches of the other replicas, which it
+ * asks in turn. An uploaded one is evicted instead. Owned by the shard's event loop.
+ */
+final class SegmentRepairer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepairer.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ShardReplication shard;
+    private final ShardContext context;
+    private final ReplicatedLog replica;
+    private final ReplicaLog log;
+    private boolean running;
+    private boolean stopped;
+    private int sourceIndex;
+
+    SegmentRepairer(ShardReplication shard, ReplicatedLog replica) {
+        this.shard = shard;
+        this.context = shard.getContext();
+        this.replica = replica;
+        this.log = replica.getLog();
+    }
+
+    /** Repairs segments until none is damaged. */
+    void startRepair() {
+        if (!running) {
+            running = true;
+            repairNextSegment();
+        }
+    }
+
+    void stopRepair() {
+        stopped = true;
+    }
+
+    private void repairNextSegment() {
+        Optional<LocalSegment> damaged = stopped
+                ? Optional.empty()
+                : log.getSegments().stream()
+                        .filter(segment -> segment.isDamaged() && segment.getEndOffset() > replica.getRemoteEndOffset())
+                        .findFirst();
+        if (damaged.isEmpty()) {
+            running = false;
+        } else if (damaged.get().isClosed() && !getSources().isEmpty()) {
+            new Transfer(damaged.get()).requestBatches();
+        } else {
+            context.loop().schedule(RETRY_INTERVAL, this::repairNextSegment);
+        }
+    }
+
+    private List<BrokerRegistration> getSources() {
+        return replica.getState().replicas().stream()
+                .filter(brokerId -> brokerId != context.brokerId())
+                .flatMap(brokerId -> Stream.ofNullable(shard.getImage().getBroker(brokerId)))
+                .toList();
+    }
+
+    /** The copy of one segment. It takes each range from the next replica that has it. */
+    private final class Transfer implements ConnectionHandler {
+        private final LocalSegment segment;
+        private final SegmentRepair repair;
+        private final long endOffset;
+        private long nextOffset;
+        private int failureCount;
+        private @Nullable Connection connection;
+        private @Nullable Timer responseTimer;
+
+        Transfer(LocalSegment segment) {
+            this.segment = segment;
+            this.repair = log.startRepair(segment);
+            this.nextOffset = segment.getStartOffset();
+            this.endOffset = segment.getEndOffset();
+        }
+
+        void requestBatches() {
+            List<BrokerRegistration> sources = getSources();
+            if (stopped || failureCount >= sources.size()) {
+                abortTransfer();
+                return;
+            }
+            if (connection == null) {
+                BrokerRegistration source = sources.get(Math.floorMod(sourceIndex, sources.size()));
+                int serviceIndex = source.shardCount() + log.getPartitionId().getShardIndex(source.shardCount());
+                connection = context.environment()
+                        .network()
+                        .connect(source.replicationAddress(), serviceIndex, context.loop(), this);
+            }
+            connection.send(
+                    RepairSource.createRequest(shard, log.getPartitionId(), segment.getEpoch(), nextOffset, endOffset));
+            responseTimer = context.loop().schedule(RESPONSE_TIMEOUT, this::onClosed);
+        }
+
+        @Override
+        public void onFrame(ByteBuf response) {
+            if (responseTimer == null || stopped || !response.isReadable() || !response.readBoolean()) {
+                onClosed();
+                return;
+            }
+            responseTimer.cancel();
+            responseTimer = null;
+            try {
+                nextOffset = RecordBatches.verifyBatches(response, nextOffset, segment.getEpoch());
+            } catch (CorruptDataException e) {
+                switchSource();
+                return;
+            }
+            failureCount = 0;
+            context.loop()
+                    .handleCompletion(
+                            repair.appendBatches(response.retain()),
+                            ignored -> {
+                                if (nextOffset < endOffset || stopped) {
+                                    requestBatches();
+                                } else {
+                                    commitTransfer();
+                                }
+                            },
+                            failure -> abortTransfer());
+        }
+
+        @Override
+        public void onClosed() {
+            if (responseTimer == null) {
+                // A write is pending; the next request opens another connection.
+                closeConnection();
+            } else {
+                responseTimer.cancel();
+                responseTimer = null;
+                switchSource();
+            }
+        }
+
+        private void switchSource() {
+            closeConnection();
+            sourceIndex++;
+            failureCount++;
+            requestBatches();
+        }
+
+        private void commitTransfer() {
+            closeConnection();
+            context.loop()
+                    .handleCompletion(
+                            repair.commitRepair(),
+                            ignored -> {
+                                LOGGER.info(
+                                        "Repaired the offsets [{}, {}) of partition={} from another replica",
+                                        segment.getStartOffset(),
+                                        endOffset,
+                                        log.getPartitionId());
+                                if (!stopped) {
+                                    replica.getListener().onSegmentsChanged();
+                                }
+                                repairNextSegment();
+                            },
+                            failure -> abortTransfer());
+        }
+
+        private void abortTransfer() {
+            closeConnection();
+            repair.abortRepair();
+            context.loop().schedule(RETRY_INTERVAL, SegmentRepairer.this::repairNextSegment);
+        }
+
+        private void closeConnection() {
+            if (connection != null) {
+                connection.close();
+                connection = null;
+            }
+        }
+    }
+}

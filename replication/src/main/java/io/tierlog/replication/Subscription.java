@@ -1,0 +1,252 @@
+package io.tierlog.replication;
+
+import io.tierlog.storage.batch.RecordBatches;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.TailRange;
+import java.time.Duration;
+import java.util.Objects;
+
+/**
+ * The leader's end of one follower's subscription to one partition: a cursor in the leader's log. Owned by the shard's
+ * event loop.
+ */
+final class Subscription {
+    private static final Duration READ_RETRY_INTERVAL = Duration.ofMillis(200);
+
+    private final ShardContext context;
+    private final LeaderStream stream;
+    private final int handle;
+    private final PartitionLeader leader;
+    private final FollowerProgress follower;
+    private final ReplicaLog log;
+    private int sentEpoch;
+    private long sentOffset;
+    private long sentHighWatermark = -1;
+    /** Whether the subscription is in one of the stream's queues for entries, or is reading the disk. */
+    private boolean entriesQueued;
+
+    private boolean highWatermarkQueued;
+    private boolean resetting;
+    private boolean ended;
+
+    Subscription(
+            ShardContext context, LeaderStream stream, int handle, PartitionLeader leader, FollowerProgress follower) {
+        this.context = context;
+        this.stream = stream;
+        this.handle = handle;
+        this.leader = leader;
+        this.follower = follower;
+        this.log = leader.getLog();
+    }
+
+    LeaderStream getStream() {
+        return stream;
+    }
+
+    /** Compares the follower's log, which ends at {@code position}, with the leader's, and acts on the result. */
+    void startSubscription(LogPosition position) {
+        Subscription previous = follower.getSubscription();
+        if (previous != null) {
+            previous.endSubscription(false);
+        }
+        switch (EpochHistory.compareFollower(log.getEpochs(), log.getEndOffset(), leader.getResetOffset(), position)) {
+            case EpochHistory.Verdict.Continue() -> {
+                sentEpoch = position.epoch();
+                sentOffset = position.endOffset();
+                follower.setSubscription(this);
+                offerEntries();
+                offerHighWatermark();
+                leader.onSubscribed(follower, position);
+            }
+            case EpochHistory.Verdict.Truncate(LogPosition epochEnd) -> {
+                PullProtocol.writePosition(stream.startMessage(PullProtocol.TRUNCATE, handle), epochEnd);
+                endSubscription(false);
+            }
+            case EpochHistory.Verdict.Reset() -> resetFollower();
+        }
+    }
+
+    /** Ends the subscription within its epoch, and tells the follower so. */
+    void revokeSubscription() {
+        stream.startMessage(PullProtocol.END, handle);
+        endSubscription(false);
+    }
+
+    void endSubscription(boolean disconnected) {
+        ended = true;
+        stream.removeSubscription(handle);
+        if (equals(follower.getSubscription())) {
+            leader.onUnsubscribed(follower, disconnected);
+        }
+    }
+
+    void onProgress(LogPosition position) throws CorruptDataException {
+        if (resetting) {
+            return;
+        }
+        if (position.epoch() > sentEpoch || position.endOffset() > sentOffset) {
+            throw new CorruptDataException(
+                    "The follower of partition=%s reports %s, beyond what was sent (epoch=%d, endOffset=%d)"
+                            .formatted(log.getPartitionId(), position, sentEpoch, sentOffset));
+        }
+        leader.onProgress(follower, position);
+    }
+
+    /** Notes that the leader's log has entries that were not sent. */
+    void offerEntries() {
+        if (!entriesQueued) {
+            entriesQueued = true;
+            stream.queueEntries(this);
+        }
+    }
+
+    void offerHighWatermark() {
+        if (!highWatermarkQueued) {
+            highWatermarkQueued = true;
+            stream.queueHighWatermark(this);
+        }
+    }
+
+    void writeHighWatermark() {
+        highWatermarkQueued = false;
+        long highWatermark = log.getHighWatermark();
+        if (!ended && highWatermark != sentHighWatermark) {
+            sentHighWatermark = highWatermark;
+            stream.getFrame()
+                    .writeByte(PullProtocol.HIGH_WATERMARK)
+                    .writeInt(handle)
+                    .writeLong(highWatermark);
+        }
+    }
+
+    /** Writes the next markers and one range of cached batches, and queues the subscription again if more remain. */
+    void writeEntries() {
+        if (ended || resetting) {
+            return;
+        }
+        writeMarkers();
+        if (sentOffset < log.getEndOffset()) {
+            TailRange range = sentOffset < log.getStartOffset()
+                    ? null
+                    : log.findTailRange(sentOffset, log.getEndOffset(), context.maxRangeBytes());
+            if (range == null) {
+                stream.queueDiskRead(this);
+                return;
+            }
+            long endOffset = range.getEndOffset();
+            int sizeBytes = range.getSizeBytes();
+            ByteBuf frame = stream.getFrame().ensureWritable(sizeBytes + 10);
+            int headerIndex = frame.writerIndex();
+            frame.writeByte(PullProtocol.BATCHES)
+                    .writeInt(handle)
+                    .writeBoolean(false)
+                    .writeInt(sizeBytes);
+            range.copyTo(frame);
+            frame.setBoolean(headerIndex + 5, isSegmentStart(sentOffset));
+            advanceCursor(endOffset);
+        }
+        requeueEntries();
+    }
+
+    /** Sends the next batches from the disk, and then runs {@code onDone}. */
+    void readFromDisk(Runnable onDone) {
+        LocalSegment segment = ended ? null : log.findSegment(sentOffset);
+        if (segment == null || sentOffset < leader.getResetOffset()) {
+            resetFollower();
+            context.loop().execute(onDone);
+            return;
+        }
+        boolean startsSegment = segment.getStartOffset() == sentOffset;
+        context.loop()
+                .handleCompletion(
+                        context.readSegment(log, segment, sentOffset, segment.getEndOffset()),
+                        batches -> {
+                            if (!ended) {
+                                stream.startMessage(PullProtocol.BATCHES, handle)
+                                        .writeBoolean(startsSegment)
+                                        .writeInt(batches.readableBytes())
+                                        .writeBytes(batches, batches.readerIndex(), batches.readableBytes());
+                                advanceCursor(findEndOffset(batches));
+                                requeueEntries();
+                            }
+                            batches.release();
+                            onDone.run();
+                        },
+                        failure -> {
+                            // The segment was evicted, or is damaged and awaits its repair.
+                            context.loop().schedule(READ_RETRY_INTERVAL, this::requeueEntries);
+                            onDone.run();
+                        });
+    }
+
+    private void writeMarkers() {
+        while (sentEpoch != leader.getLeaderEpoch()) {
+            EpochStart marker = EpochHistory.findNextMarker(log.getEpochs(), sentEpoch);
+            // Below the start offset, markers may have been dropped with their segments.
+            if (marker == null || marker.startOffset() != sentOffset || sentOffset < log.getStartOffset()) {
+                return;
+            }
+            stream.getFrame().writeByte(PullProtocol.MARKER).writeInt(handle).writeInt(marker.epoch());
+            sentEpoch = marker.epoch();
+        }
+    }
+
+    private static long findEndOffset(ByteBuf batches) {
+        int index = batches.readerIndex();
+        while (index + RecordBatches.getSizeBytes(batches, index) < batches.writerIndex()) {
+            index += RecordBatches.getSizeBytes(batches, index);
+        }
+        return RecordBatches.getEndOffset(batches, index);
+    }
+
+    private boolean isSegmentStart(long offset) {
+        return Objects.requireNonNull(log.findSegment(offset)).getStartOffset() == offset;
+    }
+
+    private void advanceCursor(long endOffset) {
+        // The follower limits a high watermark to its own end offset, so one that was ahead is sent again.
+        if (sentHighWatermark > sentOffset) {
+            sentHighWatermark = -1;
+            offerHighWatermark();
+        }
+        sentOffset = endOffset;
+    }
+
+    private void requeueEntries() {
+        entriesQueued = false;
+        if (!ended && (sentOffset < log.getEndOffset() || sentEpoch != leader.getLeaderEpoch())) {
+            offerEntries();
+        }
+    }
+
+    private void resetFollower() {
+        if (ended) {
+            return;
+        }
+        resetting = true;
+        LogPosition position = EpochHistory.findPositionAt(log.getEpochs(), leader.getResetOffset());
+        context.loop()
+                .handleCompletion(
+                        log.readProducerSnapshot(position.endOffset()),
+                        snapshot -> {
+                            if (!ended) {
+                                ByteBuf frame = stream.startMessage(PullProtocol.RESET, handle);
+                                PullProtocol.writePosition(frame, position);
+                                frame.writeInt(snapshot.length).writeBytes(snapshot);
+                                endSubscription(false);
+                            }
+                        },
+                        failure -> context.loop().schedule(READ_RETRY_INTERVAL, () -> {
+                            if (leader.isStopped()) {
+                                endSubscription(false);
+                            }
+                            resetFollower();
+                        }));
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.replication;
+
+import org.jspecify.annotations.NullMarked;
