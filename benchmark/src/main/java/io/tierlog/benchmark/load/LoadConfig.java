@@ -29,13 +29,14 @@ public final class LoadConfig {
     private static final int MAX_RECORD_BYTES = 16 << 20;
     private static final int DEFAULT_MESSAGE_LIMIT_BYTES = 1_000_000;
 
+    private final String defaultTopic = "load-" + Long.toHexString(new SplittableRandom().nextLong());
     private String bootstrapServers;
 
     @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
     private Workload workload;
 
     @Option(names = "--topic", description = "Created if it does not exist. Default: a new name.")
-    private String topic = "load-" + Long.toHexString(new SplittableRandom().nextLong());
+    private String topic = defaultTopic;
 
     @Option(names = "--rate", description = "Records/s of all generators together; Infinity for a closed loop.")
     private @Nullable Double rate;
@@ -185,6 +186,12 @@ public final class LoadConfig {
 
     public LoadConfig setClientProperty(String key, String value) {
         clientProperties.put(key, value);
+        return this;
+    }
+
+    /** Sets a client property unless it is set already. */
+    public LoadConfig setDefaultClientProperty(String key, String value) {
+        clientProperties.putIfAbsent(key, value);
         return this;
     }
 
@@ -345,6 +352,9 @@ public final class LoadConfig {
         requireRange("generator-count", generatorCount, 1, getPartitionCount());
         requireRange("generator-index", generatorIndex, 0, generatorCount - 1);
         Compression.of(codec);
+        if (generatorCount > 1 && topic.equals(defaultTopic)) {
+            throw new IllegalArgumentException("generator-count=" + generatorCount + " needs --topic");
+        }
         if (isFleet() && Double.isInfinite(getRate())) {
             throw new IllegalArgumentException("The fleet workload needs a finite rate");
         }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
 /** Creates topics and reads their offsets. Thread-safe. */
 public final class TopicAdmin implements AutoCloseable {
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
+    private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(20);
     private static final int CALL_TIMEOUT_MS = 10_000;
 
     private final Admin admin;
@@ -25,11 +27,16 @@ public final class TopicAdmin implements AutoCloseable {
         admin = Admin.create(config.getClientProperties());
     }
 
-    /** Creates the topic, unless it exists. */
+    /** Creates the topic, unless it exists. It first waits for the brokers of a new cluster to register. */
     public void createTopic(String topic, int partitionCount, int replicationFactor, Map<String, String> settings)
             throws InterruptedException {
         NewTopic newTopic = new NewTopic(topic, partitionCount, (short) replicationFactor).configs(settings);
         try {
+            long startNanos = System.nanoTime();
+            while (admin.describeCluster().nodes().get().size() < replicationFactor
+                    && System.nanoTime() - startNanos < REGISTRATION_TIMEOUT.toNanos()) {
+                Thread.sleep(RETRY_BACKOFF);
+            }
             admin.createTopics(List.of(newTopic)).all().get();
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof TopicExistsException)) {
@@ -70,15 +77,15 @@ public final class TopicAdmin implements AutoCloseable {
         return offsets;
     }
 
-    /** Returns whether every replica of the topics is in sync; false if the cluster does not answer. */
-    public boolean areReplicasInSync(List<String> topics) throws InterruptedException {
+    /** Returns whether every replica of the topics is in sync; nothing if the cluster does not answer. */
+    public Optional<Boolean> checkReplicasInSync(List<String> topics) throws InterruptedException {
         try {
-            return admin.describeTopics(topics).allTopicNames().get().values().stream()
+            return Optional.of(admin.describeTopics(topics).allTopicNames().get().values().stream()
                     .flatMap(topic -> topic.partitions().stream())
                     .allMatch(partition ->
-                            partition.isr().size() == partition.replicas().size());
+                            partition.isr().size() == partition.replicas().size()));
         } catch (ExecutionException e) {
-            return false;
+            return Optional.empty();
         }
     }
 

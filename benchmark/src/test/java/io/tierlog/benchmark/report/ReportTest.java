@@ -57,7 +57,7 @@ class ReportTest {
     void plotsEachStepAndEscapesNames() {
         String svg = LatencyPlot.renderSvg(List.of(createRun("<a>", createStep(1000, 5), createStep(2000, 80))));
         assertThat(svg.split("<circle")).hasSize(3);
-        assertThat(svg).contains("&lt;a&gt;");
+        assertThat(svg).contains("&lt;a").doesNotContain("<a>");
     }
 
     private static RunResult createRun(String system, StepResult... steps) {

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.kafkapeer;
+
+import org.jspecify.annotations.NullMarked;

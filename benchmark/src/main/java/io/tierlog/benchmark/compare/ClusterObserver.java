@@ -1,0 +1,127 @@
+package io.tierlog.benchmark.compare;
+
+import io.tierlog.benchmark.load.LoadConfig;
+import io.tierlog.benchmark.load.TopicAdmin;
+import io.tierlog.benchmark.measure.LoadResult;
+import io.tierlog.benchmark.replay.ReplayConfig;
+import io.tierlog.benchmark.run.StepObserver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the cluster's resources during each step, and injects the fault. Owned by the workload's thread. */
+final class ClusterObserver implements StepObserver, AutoCloseable {
+    static final int FAULT_DELAY_SECONDS = 5;
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterObserver.class);
+    private static final int FAULT_BROKER_ID = 2;
+    private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration ISR_POLL_INTERVAL = Duration.ofMillis(250);
+
+    private final Workspace workspace;
+    private final CpuLayout layout;
+    private final Cluster cluster;
+    private final BenchmarkStore store;
+    private final LoadConfig load;
+    private final ReplayConfig replay;
+    private final BrokerFault fault;
+    private final ExecutorService faultThread =
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+    private Future<Map<String, Double>> faultMetrics = CompletableFuture.completedFuture(Map.of());
+    private @Nullable ResourceMonitor monitor;
+
+    ClusterObserver(
+            Workspace workspace,
+            CpuLayout layout,
+            Cluster cluster,
+            BenchmarkStore store,
+            LoadConfig load,
+            ReplayConfig replay,
+            BrokerFault fault) {
+        this.workspace = workspace;
+        this.layout = layout;
+        this.cluster = cluster;
+        this.store = store;
+        this.load = load;
+        this.replay = replay;
+        this.fault = fault;
+    }
+
+    @Override
+    public void beginMeasurement() {
+        if (fault != BrokerFault.NONE) {
+            faultMetrics = faultThread.submit(this::injectFault);
+        }
+        monitor = new ResourceMonitor(cluster, store);
+    }
+
+    /** The load continues until a rebuild has ended. */
+    @Override
+    public Map<String, Double> endMeasurement(LoadResult result) throws InterruptedException {
+        try (ResourceMonitor ending = Objects.requireNonNull(monitor)) {
+            Map<String, Double> metrics =
+                    new LinkedHashMap<>(ending.computeMetrics(result, replay.getJobCount(load) > 0));
+            metrics.putAll(faultMetrics.get());
+            // A broker that crashed by itself must not go unnoticed behind a good result.
+            metrics.put("live brokers", (double)
+                    cluster.getBrokers().stream().filter(ProcessHandle::isAlive).count());
+            return metrics;
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("Cannot inject fault=%s: %s".formatted(fault, e.getCause()), e);
+        }
+    }
+
+    private Map<String, Double> injectFault() throws IOException, InterruptedException {
+        TimeUnit.SECONDS.sleep(FAULT_DELAY_SECONDS);
+        ProcessHandle broker = cluster.getBrokers().get(FAULT_BROKER_ID - 1);
+        String signal = fault == BrokerFault.REBUILD ? "KILL" : fault.name();
+        LOG.info("Sending SIG{} to broker {}", signal, FAULT_BROKER_ID);
+        workspace.runCommand(
+                "signal", layout.generatorCpus(), List.of("sh", "-c", "kill -s " + signal + " " + broker.pid()));
+        return fault == BrokerFault.REBUILD ? Map.of("rebuild seconds", rebuildBroker(broker)) : Map.of();
+    }
+
+    /** Returns the time from the erasure until every ISR is complete, or infinity after the timeout. */
+    private double rebuildBroker(ProcessHandle killedBroker) throws IOException, InterruptedException {
+        Workspace.killProcesses(List.of(killedBroker));
+        try (TopicAdmin admin = new TopicAdmin(load)) {
+            if (!waitForIsrState(admin, false)) {
+                throw new IOException("The killed broker is still in every ISR after " + REBUILD_TIMEOUT);
+            }
+            long startNanos = System.nanoTime();
+            cluster.replaceBroker(FAULT_BROKER_ID);
+            return waitForIsrState(admin, true) ? (System.nanoTime() - startNanos) / 1e9 : Double.POSITIVE_INFINITY;
+        }
+    }
+
+    private boolean waitForIsrState(TopicAdmin admin, boolean expectedInSync) throws InterruptedException {
+        List<String> topics = replay.getJobCount(load) > 0
+                ? List.of(load.getTopic(), replay.getTopic(load))
+                : List.of(load.getTopic());
+        long startNanos = System.nanoTime();
+        while (!admin.checkReplicasInSync(topics).equals(Optional.of(expectedInSync))) {
+            if (System.nanoTime() - startNanos > REBUILD_TIMEOUT.toNanos()) {
+                return false;
+            }
+            Thread.sleep(ISR_POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        faultThread.shutdownNow();
+    }
+}

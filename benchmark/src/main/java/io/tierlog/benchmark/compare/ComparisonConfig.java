@@ -1,0 +1,66 @@
+package io.tierlog.benchmark.compare;
+
+import io.tierlog.benchmark.load.Workload;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The systems of a comparison, and their conditions. */
+public final class ComparisonConfig {
+    @Option(
+            names = "--systems",
+            split = ",",
+            defaultValue = "kafka,tierlog",
+            paramLabel = "SYSTEM",
+            description =
+                    "kafka, tierlog (this checkout), or NAME=DIRECTORY for another checkout. Ratios refer to the first. Default: ${DEFAULT-VALUE}.")
+    List<String> systems = new ArrayList<>();
+
+    @Option(names = "--repeats", description = "Alternating runs of each system. Default: ${DEFAULT-VALUE}.")
+    int repeatCount = 1;
+
+    @Option(names = "--system-rate", paramLabel = "SYSTEM=RATE", description = "Replaces --rate for one system.")
+    Map<String, Double> systemRates = new LinkedHashMap<>();
+
+    @Option(names = "--broker-cores", description = "Default: ${DEFAULT-VALUE}.")
+    int cpusPerBroker = 2;
+
+    @Option(
+            names = "--fault",
+            description =
+                    "One of ${COMPLETION-CANDIDATES}, for one broker, 5 s into the measurement. Default: KILL for failover, REBUILD for replay-rebuild.")
+    @Nullable
+    BrokerFault fault;
+
+    @Option(names = "--store-latency-ms", description = "Default: ${DEFAULT-VALUE}.")
+    int storeLatencyMs = 30;
+
+    @Option(names = "--kafka-set", paramLabel = "KEY=VALUE", description = "A setting for every Kafka node.")
+    Map<String, String> kafkaSettings = new LinkedHashMap<>();
+
+    @Option(names = "--tierlog-set", paramLabel = "KEY=VALUE", description = "A setting for every Tierlog node.")
+    Map<String, String> tierlogSettings = new LinkedHashMap<>();
+
+    @Option(
+            names = "--directory",
+            description = "For the nodes' data, which is deleted, and their logs. Default: .build/benchmark-runs.")
+    @Nullable
+    Path directory;
+
+    @Option(names = "--store-directory", description = "A tmpfs for MinIO. Default: ${DEFAULT-VALUE}.")
+    Path storeDirectory = Path.of("/dev/shm");
+
+    BrokerFault getFault(Workload workload) {
+        BrokerFault defaultFault = switch (workload) {
+            case FAILOVER -> BrokerFault.KILL;
+            case REPLAY_REBUILD -> BrokerFault.REBUILD;
+            default -> BrokerFault.NONE;
+        };
+        return Objects.requireNonNullElse(fault, defaultFault);
+    }
+}

@@ -1,0 +1,179 @@
+package io.tierlog.benchmark.compare;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
+
+/** Apache Kafka in KRaft mode with tiered storage, tuned as {@code docs/benchmarks.md} describes. */
+final class KafkaCluster implements Cluster {
+    /** Kafka's brokers and controllers share one range of node ids, and one range of ports here. */
+    private static final int CONTROLLER_ID_BASE = 100;
+
+    private static final List<String> BROKER_JVM_OPTIONS =
+            List.of("-Xms4g", "-Xmx4g", "-Xmn2560m", "-XX:+AlwaysPreTouch");
+    private static final List<String> CONTROLLER_JVM_OPTIONS = List.of("-Xms256m", "-Xmx1g");
+
+    private final Workspace workspace;
+    private final CpuLayout layout;
+    private final String classPath;
+    private final String clusterId = Uuid.randomUuid().toString();
+    private final NavigableMap<Integer, ProcessHandle> nodes = new ConcurrentSkipListMap<>();
+
+    private KafkaCluster(Workspace workspace, CpuLayout layout, Path peerDirectory) throws IOException {
+        this.workspace = workspace;
+        this.layout = layout;
+        classPath = peerDirectory.resolve("target/classes")
+                + File.pathSeparator
+                + Files.readString(peerDirectory.resolve("target/classpath.txt"))
+                        .strip();
+    }
+
+    static KafkaCluster start(
+            Workspace workspace,
+            CpuLayout layout,
+            BenchmarkStore store,
+            Path peerDirectory,
+            Map<String, String> overrides)
+            throws IOException, InterruptedException {
+        KafkaCluster cluster = new KafkaCluster(workspace, layout, peerDirectory);
+        List<Integer> nodeIds = IntStream.concat(listControllerIds(), IntStream.rangeClosed(1, CpuLayout.BROKER_COUNT))
+                .boxed()
+                .toList();
+        for (int nodeId : nodeIds) {
+            cluster.writeConfig(nodeId, store, overrides);
+        }
+        cluster.startNodes(nodeIds);
+        return cluster;
+    }
+
+    @Override
+    public List<ProcessHandle> getBrokers() {
+        return List.copyOf(nodes.headMap(CONTROLLER_ID_BASE).values());
+    }
+
+    @Override
+    public List<ProcessHandle> getControllers() {
+        return List.copyOf(nodes.tailMap(CONTROLLER_ID_BASE).values());
+    }
+
+    @Override
+    public void replaceBroker(int brokerId) throws IOException, InterruptedException {
+        Utils.delete(getDataDirectory(brokerId).toFile());
+        startNodes(List.of(brokerId));
+    }
+
+    private void startNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+        List<Process> formatters = new ArrayList<>();
+        for (int nodeId : nodeIds) {
+            formatters.add(workspace.startProcess(
+                    "format",
+                    layout.generatorCpus(),
+                    List.of(
+                            Workspace.JAVA,
+                            "-XX:TieredStopAtLevel=1",
+                            "-cp",
+                            classPath,
+                            "kafka.tools.StorageTool",
+                            "format",
+                            "--cluster-id",
+                            clusterId,
+                            "--config",
+                            getConfigFile(nodeId).toString())));
+        }
+        for (Process formatter : formatters) {
+            workspace.waitForSuccess("format", formatter);
+        }
+        for (int nodeId : nodeIds) {
+            List<String> command = new ArrayList<>(isBroker(nodeId) ? BROKER_JVM_OPTIONS : CONTROLLER_JVM_OPTIONS);
+            command.addFirst(Workspace.JAVA);
+            command.addAll(List.of(
+                    "-XX:+UseG1GC",
+                    "-XX:MaxGCPauseMillis=20",
+                    "-XX:+ExplicitGCInvokesConcurrent",
+                    "--enable-native-access=ALL-UNNAMED",
+                    "--sun-misc-unsafe-memory-access=allow",
+                    "-cp",
+                    classPath,
+                    "kafka.Kafka",
+                    getConfigFile(nodeId).toString()));
+            String cpus = isBroker(nodeId) ? layout.brokerCpus().get(nodeId - 1) : layout.supportCpus();
+            nodes.put(
+                    nodeId,
+                    workspace.startProcess(getNodeName(nodeId), cpus, command).toHandle());
+        }
+        for (int nodeId : nodeIds) {
+            workspace.waitForPort(getNodeName(nodeId), Objects.requireNonNull(nodes.get(nodeId)), getPort(nodeId));
+        }
+    }
+
+    private void writeConfig(int nodeId, BenchmarkStore store, Map<String, String> overrides) throws IOException {
+        Properties config = new Properties();
+        config.setProperty("node.id", String.valueOf(nodeId));
+        config.setProperty("process.roles", isBroker(nodeId) ? "broker" : "controller");
+        config.setProperty(
+                "listeners", (isBroker(nodeId) ? "PLAINTEXT" : "CONTROLLER") + "://127.0.0.1:" + getPort(nodeId));
+        config.setProperty("controller.listener.names", "CONTROLLER");
+        config.setProperty(
+                "controller.quorum.voters",
+                listControllerIds()
+                        .mapToObj(id -> id + "@127.0.0.1:" + getPort(id))
+                        .collect(Collectors.joining(",")));
+        config.setProperty("log.dirs", getDataDirectory(nodeId).toString());
+        // The controllers validate topic settings, so they need this too.
+        config.setProperty("remote.log.storage.system.enable", "true");
+        if (isBroker(nodeId)) {
+            try (InputStream tuning =
+                    Objects.requireNonNull(KafkaCluster.class.getResourceAsStream("/kafka-broker.properties"))) {
+                config.load(tuning);
+            }
+            String cpuCount = String.valueOf(
+                    CpuLayout.parseCpuList(layout.brokerCpus().getFirst()).size());
+            config.setProperty("num.network.threads", cpuCount);
+            config.setProperty("num.io.threads", cpuCount);
+            config.setProperty("rsm.config.endpoint", store.endpoint().toString());
+            config.setProperty("rsm.config.bucket", BenchmarkStore.BUCKET);
+        }
+        overrides.forEach(config::setProperty);
+        try (Writer writer = Files.newBufferedWriter(getConfigFile(nodeId))) {
+            config.store(writer, null);
+        }
+    }
+
+    private static IntStream listControllerIds() {
+        return IntStream.rangeClosed(CONTROLLER_ID_BASE + 1, CONTROLLER_ID_BASE + CONTROLLER_COUNT);
+    }
+
+    private static boolean isBroker(int nodeId) {
+        return nodeId < CONTROLLER_ID_BASE;
+    }
+
+    private static String getNodeName(int nodeId) {
+        return (isBroker(nodeId) ? "broker-" : "controller-") + nodeId;
+    }
+
+    private int getPort(int nodeId) {
+        return workspace.basePort + nodeId - 1;
+    }
+
+    private Path getConfigFile(int nodeId) {
+        return workspace.logDirectory.resolve(getNodeName(nodeId) + ".properties");
+    }
+
+    private Path getDataDirectory(int nodeId) {
+        return workspace.dataDirectory.resolve(getNodeName(nodeId));
+    }
+}

@@ -1,0 +1,115 @@
+package io.tierlog.benchmark.compare;
+
+import io.tierlog.benchmark.measure.LoadResult;
+import io.tierlog.localstore.proxy.ProxyStatistics;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Measures the CPU time, memory and store traffic of a cluster during one step. It samples every second, so that a
+ * process that is killed still counts. Thread-safe.
+ */
+final class ResourceMonitor implements AutoCloseable {
+    /** The CPU time of a group of processes since its construction. */
+    private static final class CpuCounter {
+        private final Supplier<List<ProcessHandle>> getProcesses;
+        private final Map<Long, Double> secondsByPid = new HashMap<>();
+        private final double initialSeconds;
+
+        CpuCounter(Supplier<List<ProcessHandle>> getProcesses) {
+            this.getProcesses = getProcesses;
+            initialSeconds = sampleTotalSeconds();
+        }
+
+        double sampleSeconds() {
+            return sampleTotalSeconds() - initialSeconds;
+        }
+
+        private double sampleTotalSeconds() {
+            for (ProcessHandle process : getProcesses.get()) {
+                process.info()
+                        .totalCpuDuration()
+                        .ifPresent(time -> secondsByPid.merge(process.pid(), time.toNanos() / 1e9, Math::max));
+            }
+            return secondsByPid.values().stream()
+                    .mapToDouble(Double::doubleValue)
+                    .sum();
+        }
+    }
+
+    private final Cluster cluster;
+    private final BenchmarkStore store;
+    private final CpuCounter brokerCpu;
+    private final CpuCounter controllerCpu;
+    private final CpuCounter storeCpu;
+    private final double initialBusySeconds = ProcFiles.readBusyCpuSeconds();
+    private final ProxyStatistics.Traffic initialTraffic;
+    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
+    private long brokerResidentBytes;
+    private long controllerResidentBytes;
+
+    ResourceMonitor(Cluster cluster, BenchmarkStore store) {
+        this.cluster = cluster;
+        this.store = store;
+        brokerCpu = new CpuCounter(cluster::getBrokers);
+        controllerCpu = new CpuCounter(cluster::getControllers);
+        storeCpu = new CpuCounter(store::processes);
+        initialTraffic = store.getTraffic();
+        sampler.scheduleAtFixedRate(this::sampleProcesses, 0, 1, TimeUnit.SECONDS);
+    }
+
+    synchronized Map<String, Double> computeMetrics(LoadResult load, boolean hasReplay) {
+        double seconds = load.durationSeconds();
+        double gigabytes = load.megabytesPerSecond() * seconds / 1000;
+        double brokerSeconds = brokerCpu.sampleSeconds();
+        double controllerSeconds = controllerCpu.sampleSeconds();
+        double storeSeconds = storeCpu.sampleSeconds();
+        double otherSeconds =
+                ProcFiles.readBusyCpuSeconds() - initialBusySeconds - brokerSeconds - controllerSeconds - storeSeconds;
+        ProxyStatistics.Traffic traffic = store.getTraffic();
+        Map<String, Double> metrics = new LinkedHashMap<>();
+        metrics.put("broker CPU-s/GB", brokerSeconds / gigabytes);
+        metrics.put("controller CPU-s/GB", controllerSeconds / gigabytes);
+        metrics.put("broker cores", brokerSeconds / seconds);
+        metrics.put("store cores", storeSeconds / seconds);
+        metrics.put("other cores", Math.max(0, otherSeconds / seconds - load.generatorCores()));
+        metrics.put("broker RSS MB", brokerResidentBytes / 1e6);
+        metrics.put("controller RSS MB", controllerResidentBytes / 1e6);
+        metrics.put("upload MB/s", (traffic.uploadedBytes() - initialTraffic.uploadedBytes()) / 1e6 / seconds);
+        if (hasReplay) {
+            metrics.put(
+                    "download MB/s", (traffic.downloadedBytes() - initialTraffic.downloadedBytes()) / 1e6 / seconds);
+        } else {
+            // Both counts start with the run. With a replay, the first would include the history.
+            metrics.put(
+                    "stored/ingested",
+                    (double) traffic.uploadedBytes() / load.uploadLag().uploadedBytes());
+        }
+        return metrics;
+    }
+
+    private synchronized void sampleProcesses() {
+        brokerCpu.sampleSeconds();
+        brokerResidentBytes = Math.max(brokerResidentBytes, getMaxResidentBytes(cluster.getBrokers()));
+        controllerResidentBytes = Math.max(controllerResidentBytes, getMaxResidentBytes(cluster.getControllers()));
+    }
+
+    private static long getMaxResidentBytes(List<ProcessHandle> processes) {
+        return processes.stream()
+                .mapToLong(process -> ProcFiles.readResidentBytes(process.pid()))
+                .max()
+                .orElse(0);
+    }
+
+    @Override
+    public void close() {
+        sampler.shutdownNow();
+    }
+}

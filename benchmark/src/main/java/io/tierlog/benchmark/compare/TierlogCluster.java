@@ -1,0 +1,126 @@
+package io.tierlog.benchmark.compare;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tierlog with its default settings, started by the {@code tierlog} script of a checkout. */
+final class TierlogCluster implements Cluster {
+    private static final Logger LOG = LoggerFactory.getLogger(TierlogCluster.class);
+
+    private final Workspace workspace;
+    private final CpuLayout layout;
+    private final Path launcher;
+    private final Path directory;
+    private final List<String> brokerNames = listNodeNames("broker-", CpuLayout.BROKER_COUNT);
+    private final List<String> controllerNames = listNodeNames("controller-", CONTROLLER_COUNT);
+    private final Map<String, ProcessHandle> nodes = new ConcurrentHashMap<>();
+
+    private TierlogCluster(Workspace workspace, CpuLayout layout, Path launcher) {
+        this.workspace = workspace;
+        this.layout = layout;
+        this.launcher = launcher;
+        directory = workspace.dataDirectory.resolve("tierlog");
+    }
+
+    static TierlogCluster start(
+            Workspace workspace, CpuLayout layout, BenchmarkStore store, Path launcher, Map<String, String> overrides)
+            throws IOException, InterruptedException {
+        TierlogCluster cluster = new TierlogCluster(workspace, layout, launcher);
+        workspace.addCloseAction(cluster::killNodesAndSaveLogs);
+        List<String> options = new ArrayList<>(List.of(
+                "--brokers",
+                String.valueOf(CpuLayout.BROKER_COUNT),
+                "--controllers",
+                String.valueOf(CONTROLLER_COUNT),
+                "--base-port",
+                String.valueOf(workspace.basePort),
+                "--broker-cpus",
+                String.join(",", layout.brokerCpus()),
+                "--s3-endpoint",
+                store.endpoint().toString(),
+                "--s3-bucket",
+                BenchmarkStore.BUCKET));
+        overrides.forEach((key, value) -> options.addAll(List.of("--set", key + "=" + value)));
+        cluster.runLauncher(options);
+        return cluster;
+    }
+
+    @Override
+    public List<ProcessHandle> getBrokers() {
+        return brokerNames.stream().map(nodes::get).filter(Objects::nonNull).toList();
+    }
+
+    @Override
+    public List<ProcessHandle> getControllers() {
+        return controllerNames.stream().map(nodes::get).filter(Objects::nonNull).toList();
+    }
+
+    @Override
+    public void replaceBroker(int brokerId) throws IOException, InterruptedException {
+        String name = brokerNames.get(brokerId - 1);
+        Utils.delete(directory.resolve(name).resolve("data").toFile());
+        runLauncher(List.of("--node", name));
+    }
+
+    /** The controllers inherit the launcher's CPUs. */
+    private void runLauncher(List<String> options) throws IOException, InterruptedException {
+        List<String> command =
+                new ArrayList<>(List.of(launcher.toString(), "cluster", "start", "--directory", directory.toString()));
+        command.addAll(options);
+        workspace.runCommand("launcher", layout.supportCpus(), command);
+        readPidFiles();
+    }
+
+    /** Accepts only a process whose command line names this cluster's directory, since a pid file can be stale. */
+    private void readPidFiles() {
+        for (String name : listAllNodeNames()) {
+            try {
+                long pid = Long.parseLong(
+                        Files.readString(directory.resolve(name).resolve("pid")).strip());
+                if (Files.readString(Path.of("/proc/" + pid + "/cmdline"))
+                        .contains(workspace.dataDirectory.getFileName().toString())) {
+                    ProcessHandle.of(pid).ifPresent(process -> nodes.put(name, process));
+                }
+            } catch (IOException | NumberFormatException e) {
+                LOG.debug("{} is not running", name, e);
+            }
+        }
+    }
+
+    private void killNodesAndSaveLogs() {
+        readPidFiles();
+        Workspace.killProcesses(nodes.values());
+        for (String name : listAllNodeNames()) {
+            try {
+                Files.copy(
+                        directory.resolve(name).resolve("node.log"),
+                        workspace.getLogFile(name),
+                        StandardCopyOption.REPLACE_EXISTING);
+            } catch (IOException e) {
+                LOG.debug("{} has no log", name, e);
+            }
+        }
+    }
+
+    private List<String> listAllNodeNames() {
+        return Stream.concat(brokerNames.stream(), controllerNames.stream()).toList();
+    }
+
+    private static List<String> listNodeNames(String prefix, int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(nodeId -> prefix + nodeId)
+                .toList();
+    }
+}

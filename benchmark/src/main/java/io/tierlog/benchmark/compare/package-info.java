@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.compare;
+
+import org.jspecify.annotations.NullMarked;
