@@ -1,14 +1,13 @@
 package io.tierlog.broker;
 
+import io.netty.util.internal.PlatformDependent;
+import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.tiering.TieringConfig;
-import java.util.OptionalLong;
-
-import io.netty.util.internal.PlatformDependent;
-import io.tierlog.common.Endpoint;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +16,36 @@ import org.jspecify.annotations.Nullable;
  * @param replicationListenAddress where the replication listener binds; {@code replicationAddress} is what peers use
  * @param coldResultBytes the memory of one shard for the results of cold reads that await a fetch, per tier
  */
-public record BrokerConfig(int brokerId, List<Endpoint> controllers, Path dataDirectory, Endpoint clientAddress,
-        Endpoint replicationListenAddress, Endpoint replicationAddress, @Nullable String rack, int shardCount,
-        StorageConfig storage, TieringConfig tiering, int coldResultBytes) {
+public record BrokerConfig(
+        int brokerId,
+        List<Endpoint> controllers,
+        Path dataDirectory,
+        Endpoint clientAddress,
+        Endpoint replicationListenAddress,
+        Endpoint replicationAddress,
+        @Nullable String rack,
+        int shardCount,
+        StorageConfig storage,
+        TieringConfig tiering,
+        int coldResultBytes) {
 
     /** Returns the production settings for {@code node}. */
     public static BrokerConfig fromNodeConfig(NodeConfig node) {
         long directMemoryBytes = PlatformDependent.maxDirectMemory();
-        OptionalLong capacityBytes = node.localCapacityBytes() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(node.localCapacityBytes());
-        return new BrokerConfig(node.nodeId(), List.copyOf(node.controllers().values()), node.dataDirectory(), node.advertisedAddress(),
-                new Endpoint(node.listenAddress().host(), node.replicationPort()), new Endpoint(node.advertisedHost(), node.replicationPort()),
-                node.rack(), node.shardCount(),
-                StorageConfig.createDefault(node.dataDirectory(), node.shardCount(), node.producerIdExpiration(), directMemoryBytes),
+        OptionalLong capacityBytes = node.localCapacityBytes() == Long.MAX_VALUE
+                ? OptionalLong.empty()
+                : OptionalLong.of(node.localCapacityBytes());
+        return new BrokerConfig(
+                node.nodeId(),
+                List.copyOf(node.controllers().values()),
+                node.dataDirectory(),
+                node.advertisedAddress(),
+                new Endpoint(node.listenAddress().host(), node.replicationPort()),
+                new Endpoint(node.advertisedHost(), node.replicationPort()),
+                node.rack(),
+                node.shardCount(),
+                StorageConfig.createDefault(
+                        node.dataDirectory(), node.shardCount(), node.producerIdExpiration(), directMemoryBytes),
                 TieringConfig.createDefault(node.dataDirectory(), capacityBytes, directMemoryBytes),
                 Math.clamp(directMemoryBytes / 16 / node.shardCount(), 8 << 20, 256 << 20));
     }

@@ -1,7 +1,5 @@
 package io.tierlog.broker;
 
-import io.tierlog.storage.batch.RecordBatches;
-
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Timer;
@@ -9,6 +7,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.replication.PartitionLeader;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.batch.RecordBatches;
 import io.tierlog.tiering.TieredLog;
 import java.time.Duration;
 import java.util.ArrayDeque;

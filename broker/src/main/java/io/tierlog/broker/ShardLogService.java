@@ -1,7 +1,5 @@
 package io.tierlog.broker;
 
-import io.tierlog.storage.batch.BatchValidator;
-
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
@@ -9,6 +7,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.storage.batch.BatchValidator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

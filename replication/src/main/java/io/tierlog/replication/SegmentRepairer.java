@@ -1,7 +1,5 @@
 package io.tierlog.replication;
 
-import io.tierlog.storage.batch.RecordBatches;
-
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Connection;
@@ -11,6 +9,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.SegmentRepair;
+import io.tierlog.storage.batch.RecordBatches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,5 @@
 package io.tierlog.replication;
 
-import io.tierlog.storage.batch.RecordBatches;
-
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
@@ -9,6 +7,7 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.TailRange;
+import io.tierlog.storage.batch.RecordBatches;
 import java.time.Duration;
 import java.util.Objects;
 
