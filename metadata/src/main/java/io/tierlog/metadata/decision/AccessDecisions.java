@@ -1,0 +1,151 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.access.AccessControl;
+import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.QuotaEntity;
+import io.tierlog.metadata.access.ScramCredential;
+import io.tierlog.metadata.access.ScramIdentity;
+import io.tierlog.metadata.rpc.ControllerRequest.AlterQuotas;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/** Changes of credentials, ACL bindings and client quotas. */
+final class AccessDecisions {
+    private static final int MIN_SCRAM_ITERATIONS = 4096;
+    private static final int MAX_SCRAM_ITERATIONS = 16384;
+    private static final List<String> QUOTA_NAMES = List.of("consumer_byte_rate", "producer_byte_rate");
+
+    private final PendingEntry entry;
+
+    AccessDecisions(PendingEntry entry) {
+        this.entry = entry;
+    }
+
+    void alterCredential(ScramIdentity identity, @Nullable ScramCredential credential) {
+        if (identity.mechanism() == ScramMechanism.UNKNOWN) {
+            throw new RequestException(Errors.UNSUPPORTED_SASL_MECHANISM, "Unknown SCRAM mechanism");
+        }
+        validateText("user name", identity.userName(), Errors.UNACCEPTABLE_CREDENTIAL);
+        AccessControl access = entry.getImage().accessControl();
+        if (credential != null) {
+            if (credential.iterationCount() < MIN_SCRAM_ITERATIONS
+                    || credential.iterationCount() > MAX_SCRAM_ITERATIONS) {
+                throw new RequestException(
+                        Errors.UNACCEPTABLE_CREDENTIAL,
+                        "iterationCount=%d must be between %d and %d"
+                                .formatted(credential.iterationCount(), MIN_SCRAM_ITERATIONS, MAX_SCRAM_ITERATIONS));
+            }
+            validateText("salt", credential.salt(), Errors.UNACCEPTABLE_CREDENTIAL);
+            validateText("stored key", credential.storedKey(), Errors.UNACCEPTABLE_CREDENTIAL);
+            validateText("server key", credential.serverKey(), Errors.UNACCEPTABLE_CREDENTIAL);
+            requireCapacity(
+                    "credentials",
+                    access.withCredential(identity, credential).credentials().size());
+        } else if (!access.credentials().containsKey(identity)) {
+            throw new RequestException(
+                    Errors.RESOURCE_NOT_FOUND,
+                    "User '%s' has no %s credential"
+                            .formatted(identity.userName(), identity.mechanism().mechanismName()));
+        }
+        entry.addRecord(new MetadataRecord.ScramCredentialChanged(identity, credential));
+    }
+
+    void alterAcls(List<AclEntry> addedAcls, List<AclEntry> removedAcls) {
+        int aclCount = addedAcls.size() + removedAcls.size();
+        if (aclCount > MetadataLimits.MAX_ACLS_PER_REQUEST) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "The request changes %d ACL bindings; the limit is %d"
+                            .formatted(aclCount, MetadataLimits.MAX_ACLS_PER_REQUEST));
+        }
+        addedAcls.forEach(AccessDecisions::validateAcl);
+        AccessControl access = entry.getImage().accessControl();
+        List<AclEntry> presentAcls =
+                removedAcls.stream().filter(access.acls()::contains).toList();
+        requireCapacity(
+                "ACL bindings", access.withAcls(addedAcls, presentAcls).acls().size());
+        entry.addRecord(new MetadataRecord.AclsChanged(List.copyOf(addedAcls), presentAcls));
+    }
+
+    void alterQuotas(AlterQuotas request) {
+        QuotaEntity entity = request.entity();
+        if (entity.userName() == null && entity.clientId() == null) {
+            throw new RequestException(Errors.INVALID_REQUEST, "A quota entity needs a user or a client id");
+        }
+        for (String name : Arrays.asList(entity.userName(), entity.clientId())) {
+            if (name != null && !name.equals(QuotaEntity.DEFAULT_NAME)) {
+                validateText("quota entity name", name, Errors.INVALID_REQUEST);
+            }
+        }
+        request.changedQuotas().forEach((name, value) -> {
+            if (!QUOTA_NAMES.contains(name) || !Double.isFinite(value) || value <= 0) {
+                throw new RequestException(
+                        Errors.INVALID_REQUEST,
+                        "Invalid quota %s=%s: expected a positive value for one of %s"
+                                .formatted(name, value, QUOTA_NAMES));
+            }
+        });
+        AccessControl access = entry.getImage().accessControl();
+        SortedMap<String, Double> quotas =
+                new TreeMap<>(access.quotas().getOrDefault(entity, Collections.emptySortedMap()));
+        request.removedQuotas().forEach(quotas::remove);
+        quotas.putAll(request.changedQuotas());
+        requireCapacity(
+                "quota entities", access.withQuotas(entity, quotas).quotas().size());
+        if (!request.validateOnly()) {
+            entry.addRecord(new MetadataRecord.QuotasChanged(entity, quotas));
+        }
+    }
+
+    private static void validateAcl(AclEntry acl) {
+        validateText("resource name", acl.resourceName(), Errors.INVALID_REQUEST);
+        validateText("principal", acl.principal(), Errors.INVALID_REQUEST);
+        validateText("host", acl.host(), Errors.INVALID_REQUEST);
+        if (acl.resourceType().isUnknown()
+                || acl.resourceType() == ResourceType.ANY
+                || !acl.patternType().isSpecific()
+                || acl.operation().isUnknown()
+                || acl.operation() == AclOperation.ANY
+                || acl.permissionType().isUnknown()
+                || acl.permissionType() == AclPermissionType.ANY) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST, "An ACL binding cannot contain ANY, MATCH or UNKNOWN: " + acl);
+        }
+        if (acl.principal().indexOf(':') < 1) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST,
+                    "The principal '%s' does not have the form User:name".formatted(acl.principal()));
+        }
+    }
+
+    /** The message omits the value, which may be a secret. */
+    private static void validateText(String description, String value, Errors error) {
+        if (value.isEmpty() || value.length() > MetadataLimits.MAX_NAME_LENGTH) {
+            throw new RequestException(
+                    error,
+                    "The %s has %d characters; expected 1 to %d"
+                            .formatted(description, value.length(), MetadataLimits.MAX_NAME_LENGTH));
+        }
+    }
+
+    private static void requireCapacity(String description, int entryCount) {
+        if (entryCount > MetadataLimits.MAX_ACCESS_CONTROL_ENTRIES) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "The cluster would have %d %s; the limit is %d"
+                            .formatted(entryCount, description, MetadataLimits.MAX_ACCESS_CONTROL_ENTRIES));
+        }
+    }
+}

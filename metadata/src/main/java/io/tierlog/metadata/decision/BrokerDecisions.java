@@ -1,0 +1,97 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.BrokerRegistration.Status;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Registration and status changes of brokers. Only active brokers remain leaders or ISR members. */
+final class BrokerDecisions {
+    /** The number of low bits of a broker epoch that count registrations; the bits above them hold the generation. */
+    private static final int EPOCH_COUNTER_BITS = 40;
+
+    private final PendingEntry entry;
+    private final Elections elections;
+
+    BrokerDecisions(PendingEntry entry, Elections elections) {
+        this.entry = entry;
+        this.elections = elections;
+    }
+
+    long registerBroker(BrokerStart start) {
+        MetadataImage image = entry.getImage();
+        int brokerId = start.brokerId();
+        if (start.clusterId() != null && !image.clusterId().equals(start.clusterId())) {
+            throw new RequestException(
+                    Errors.INCONSISTENT_CLUSTER_ID,
+                    "The data directory of broker %d belongs to clusterId=%s, but the controllers have clusterId=%s"
+                            .formatted(brokerId, start.clusterId(), image.clusterId()));
+        }
+        if (brokerId < 0 || start.shardCount() < 1) {
+            throw new RequestException(
+                    Errors.INVALID_REGISTRATION,
+                    "Invalid brokerId=%d or shardCount=%d".formatted(brokerId, start.shardCount()));
+        }
+        BrokerRegistration previous = image.getBroker(brokerId);
+        if (previous != null && previous.startId().equals(start.startId())) {
+            return previous.brokerEpoch();
+        }
+        long brokerEpoch =
+                Math.max(previous == null ? 0 : previous.brokerEpoch(), (long) image.generation() << EPOCH_COUNTER_BITS)
+                        + 1;
+        entry.addRecord(new MetadataRecord.BrokerChanged(new BrokerRegistration(
+                brokerId,
+                brokerEpoch,
+                start.startId(),
+                start.directoryId(),
+                start.clientAddress(),
+                start.replicationAddress(),
+                start.rack(),
+                start.shardCount(),
+                Status.ACTIVE)));
+
+        boolean hasLostAllReplicas = start.allReplicasDamaged()
+                || previous == null
+                || !previous.directoryId().equals(start.directoryId());
+        Set<PartitionId> damagedPartitions = new HashSet<>(start.damagedPartitions());
+        changePartitions(brokerId, change -> {
+            change.removeBroker(brokerId);
+            if (hasLostAllReplicas || damagedPartitions.contains(change.getPartitionId())) {
+                change.removeEligibility(brokerId);
+            } else {
+                change.markRestarted(brokerId);
+            }
+        });
+        return brokerEpoch;
+    }
+
+    void changeStatus(int brokerId, long brokerEpoch, Status status) {
+        BrokerRegistration broker = entry.requireBrokerEpoch(brokerId, brokerEpoch);
+        if (broker.status() == status) {
+            return;
+        }
+        entry.addRecord(new MetadataRecord.BrokerChanged(broker.withStatus(status)));
+        changePartitions(brokerId, change -> {
+            if (status != Status.ACTIVE) {
+                change.removeBroker(brokerId);
+            }
+        });
+    }
+
+    /** Applies {@code update} to every partition with a replica on the broker, and elects where that is needed. */
+    private void changePartitions(int brokerId, Consumer<PartitionChange> update) {
+        entry.getImage().forEachPartition((partitionId, partition) -> {
+            if (partition.state().replicas().contains(brokerId)) {
+                PartitionChange change = new PartitionChange(partitionId, partition);
+                update.accept(change);
+                elections.completeChange(change);
+            }
+        });
+    }
+}

@@ -1,0 +1,27 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.PartitionId;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a broker states when it registers.
+ *
+ * @param clusterId the cluster to which its data directory belongs, or null for a new directory
+ * @param startId identifies the process
+ * @param allReplicasDamaged any replica may have lost synced records
+ * @param damagedPartitions the replicas that may have lost synced records
+ */
+public record BrokerStart(
+        @Nullable UUID clusterId,
+        int brokerId,
+        UUID startId,
+        UUID directoryId,
+        Endpoint clientAddress,
+        Endpoint replicationAddress,
+        @Nullable String rack,
+        int shardCount,
+        boolean allReplicasDamaged,
+        List<PartitionId> damagedPartitions) {}

@@ -1,0 +1,247 @@
+package io.tierlog.metadata.decision;
+
+import static io.tierlog.metadata.PartitionState.NO_LEADER;
+import static io.tierlog.metadata.decision.BrokerIds.removeIds;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses leaders. Every change of a partition's state ends in {@link #completeChange}, so a partition is without a
+ * writable leader only while no replica is known to hold every committed record.
+ */
+final class Elections {
+    /** Two eligible replicas include one that is not rolled back, if at most one is. */
+    private static final int REQUIRED_REPORT_COUNT = 2;
+
+    private final PendingEntry entry;
+    /** Counted on first use, since most entries choose no leader. */
+    private @Nullable Map<Integer, Integer> leaderCounts;
+
+    Elections(PendingEntry entry) {
+        this.entry = entry;
+    }
+
+    /** Elects a leader if one is needed and possible, and records the change if there is any. */
+    void completeChange(PartitionChange change) {
+        if (!change.getState().hasWritableLeader()) {
+            electLeader(change);
+        }
+        if (!change.getState().equals(change.getOriginalState())) {
+            recordChange(change);
+        }
+    }
+
+    /** As {@link #completeChange}, but raises the partition epoch even if nothing else has changed. */
+    void completeChangeWithNewEpoch(PartitionChange change) {
+        if (!change.getState().hasWritableLeader()) {
+            electLeader(change);
+        }
+        recordChange(change);
+    }
+
+    void reportLog(ReportLog report) {
+        Partition partition = entry.requireLeaderEpoch(report.partitionId(), report.leaderEpoch());
+        entry.requireBrokerEpoch(report.brokerId(), report.brokerEpoch());
+        if (!partition.state().hasWritableLeader()
+                && partition.state().replicas().contains(report.brokerId())) {
+            entry.getInputs().logReports().addReport(report);
+            completeChange(new PartitionChange(report.partitionId(), partition));
+        }
+    }
+
+    void resignLeadership(PartitionId partitionId, int leaderEpoch) {
+        Partition partition = entry.requireWritableLeader(partitionId, leaderEpoch);
+        PartitionState state = partition.state();
+        List<Integer> candidates = state.isr().stream()
+                .filter(brokerId -> brokerId != state.leaderId() && hasRecentHeartbeat(brokerId))
+                .toList();
+        if (candidates.isEmpty()) {
+            throw new RequestException(
+                    Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE,
+                    "No other member of isr=%s of partition %s has sent a heartbeat recently"
+                            .formatted(state.isr(), partitionId));
+        }
+        moveLeadership(partitionId, partition, chooseLeader(candidates));
+    }
+
+    void electPreferredLeader(PartitionId partitionId) {
+        Partition partition = entry.requirePartition(partitionId);
+        PartitionState state = partition.state();
+        int preferredId = state.replicas().getFirst();
+        if (state.hasWritableLeader() && state.leaderId() == preferredId) {
+            throw new RequestException(
+                    Errors.ELECTION_NOT_NEEDED,
+                    "Broker %d already leads partition %s".formatted(preferredId, partitionId));
+        }
+        if (!canElectPreferredLeader(state)) {
+            throw new RequestException(
+                    Errors.PREFERRED_LEADER_NOT_AVAILABLE,
+                    "The preferred leader %d of partition %s is not a responsive member of isr=%s"
+                            .formatted(preferredId, partitionId, state.isr()));
+        }
+        moveLeadership(partitionId, partition, preferredId);
+    }
+
+    void restorePreferredLeaders(int maxCount) {
+        int initialRecordCount = entry.getRecords().size();
+        entry.getImage().forEachPartition((partitionId, partition) -> {
+            PartitionState state = partition.state();
+            if (canElectPreferredLeader(state)
+                    && state.isr().size() >= state.minIsrSize()
+                    && entry.getRecords().size() - initialRecordCount < maxCount) {
+                moveLeadership(partitionId, partition, state.replicas().getFirst());
+            }
+        });
+    }
+
+    void electWithoutUnavailableReplicas(IntPredicate isLongUnavailable) {
+        MetadataImage image = entry.getImage();
+        image.forEachPartition((partitionId, partition) -> {
+            PartitionState state = partition.state();
+            if (state.hasWritableLeader()) {
+                return;
+            }
+            List<Integer> missingReplicas =
+                    removeIds(state.eligibleReplicas(), entry.filterActiveBrokers(state.replicas()));
+            if (!missingReplicas.isEmpty() && missingReplicas.stream().allMatch(isLongUnavailable::test)) {
+                PartitionChange change = new PartitionChange(partitionId, partition);
+                electFromRemoteHistory(change);
+                completeChange(change);
+            }
+        });
+    }
+
+    private void electLeader(PartitionChange change) {
+        PartitionState state = change.getState();
+        List<Integer> candidates = entry.filterActiveBrokers(
+                state.isr().isEmpty() ? removeIds(state.eligibleReplicas(), state.restartedReplicas()) : state.isr());
+        if (!candidates.isEmpty()) {
+            change.electLeader(chooseLeader(candidates));
+            return;
+        }
+        electFromReports(change);
+        state = change.getState();
+        if (!state.hasWritableLeader() && state.eligibleReplicas().isEmpty()) {
+            electFromRemoteHistory(change);
+        }
+    }
+
+    private void electFromReports(PartitionChange change) {
+        List<ReportLog> reports = new ArrayList<>();
+        PartitionState state = change.getState();
+        for (int brokerId : state.replicas()) {
+            ReportLog report = entry.getInputs().logReports().getReport(change.getPartitionId(), brokerId);
+            if (report == null
+                    || report.leaderEpoch() != state.leaderEpoch()
+                    || !entry.isActiveInEpoch(brokerId, report.brokerEpoch())) {
+                continue;
+            }
+            if (lacksCommittedRecords(report.position(), state, change.getRemoteLog())) {
+                change.removeEligibility(brokerId);
+            } else {
+                reports.add(report);
+            }
+        }
+        List<Integer> eligibleReplicas = change.getState().eligibleReplicas();
+        Predicate<ReportLog> isEligible = report -> eligibleReplicas.contains(report.brokerId());
+        if (eligibleReplicas.isEmpty()
+                || reports.stream().filter(isEligible).count()
+                        < Math.min(REQUIRED_REPORT_COUNT, eligibleReplicas.size())) {
+            return;
+        }
+        // Among equal positions an eligible replica wins, and then the one that is first in the assignment.
+        Comparator<ReportLog> ranking = Comparator.comparing(ReportLog::position)
+                .thenComparing(isEligible::test)
+                .thenComparingInt(report -> -state.replicas().indexOf(report.brokerId()));
+        change.electLeader(Collections.max(reports, ranking).brokerId());
+    }
+
+    /** Returns whether the metadata proves that a log at {@code position} is rolled back or has never caught up. */
+    private static boolean lacksCommittedRecords(LogPosition position, PartitionState state, RemoteLog remoteLog) {
+        LogPosition remoteEnd = remoteLog.getEndPosition();
+        if (position.epoch() < state.resetEpoch()) {
+            // As the leader this replica would start at the remote end, which is right until a later record commits.
+            return remoteEnd.epoch() >= state.resetEpoch() || remoteLog.logStartOffset() > remoteEnd.endOffset();
+        }
+        return position.epoch() < remoteEnd.epoch()
+                || position.endOffset() < Math.max(remoteEnd.endOffset(), remoteLog.logStartOffset());
+    }
+
+    /** Resumes at the remote end offset if no committed record lies above it, and otherwise serves what is uploaded. */
+    private void electFromRemoteHistory(PartitionChange change) {
+        PartitionState state = change.getState();
+        List<Integer> candidates = entry.filterActiveBrokers(state.replicas());
+        if (candidates.isEmpty()) {
+            return;
+        }
+        if (state.fullyUploaded() && !entry.getImage().unpublishedGaps().containsKey(change.getPartitionId())) {
+            change.electLeaderWithReset(chooseLeader(candidates));
+        } else if (state.leaderId() == NO_LEADER) {
+            change.electReadOnlyLeader(chooseLeader(candidates));
+        }
+    }
+
+    private boolean canElectPreferredLeader(PartitionState state) {
+        int preferredId = state.replicas().getFirst();
+        return state.leaderId() != preferredId && state.isr().contains(preferredId) && hasRecentHeartbeat(preferredId);
+    }
+
+    private void moveLeadership(PartitionId partitionId, Partition partition, int leaderId) {
+        PartitionChange change = new PartitionChange(partitionId, partition);
+        change.electLeader(leaderId);
+        recordChange(change);
+    }
+
+    /** Returns the candidate that leads the fewest partitions, a responsive one if there is any. */
+    private int chooseLeader(List<Integer> candidates) {
+        return Collections.min(
+                candidates,
+                Comparator.comparing((Integer brokerId) -> !hasRecentHeartbeat(brokerId))
+                        .thenComparingInt(this::getLeaderCount));
+    }
+
+    private int getLeaderCount(int brokerId) {
+        if (leaderCounts == null) {
+            Map<Integer, Integer> counts = new HashMap<>();
+            entry.getImage()
+                    .forEachPartition(
+                            (_, partition) -> counts.merge(partition.state().leaderId(), 1, Integer::sum));
+            leaderCounts = counts;
+        }
+        return leaderCounts.getOrDefault(brokerId, 0);
+    }
+
+    private boolean hasRecentHeartbeat(int brokerId) {
+        return entry.getInputs().hasRecentHeartbeat().test(brokerId);
+    }
+
+    private void recordChange(PartitionChange change) {
+        PartitionState state = change.buildNextState();
+        entry.addRecord(new MetadataRecord.PartitionChanged(change.getPartitionId(), state));
+        if (state.hasWritableLeader()) {
+            entry.getInputs().logReports().removePartition(change.getPartitionId());
+        }
+        if (leaderCounts != null) {
+            leaderCounts.merge(change.getOriginalState().leaderId(), -1, Integer::sum);
+            leaderCounts.merge(state.leaderId(), 1, Integer::sum);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.IntPredicate;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Decides requests and controller operations, and collects their records for one entry of the metadata log. Each decision
+ * sees the earlier ones. No result and no refusal may be sent before the entry has committed directly after the image
+ * from which this builder started. It performs no I/O and is owned by one thread.
+ */
+public final class EntryBuilder {
+    private static final int PRODUCER_ID_BLOCK_SIZE = 1000;
+
+    private final PendingEntry entry;
+    private final Elections elections;
+    private final BrokerDecisions brokers;
+    private final ReplicaSetDecisions replicaSets;
+    private final RecoveryDecisions recovery;
+    private final UploadDecisions uploads;
+    private final TopicDecisions topics;
+    private final AccessDecisions access;
+
+    public EntryBuilder(MetadataImage image, DecisionInputs inputs) {
+        entry = new PendingEntry(image, inputs);
+        elections = new Elections(entry);
+        brokers = new BrokerDecisions(entry, elections);
+        replicaSets = new ReplicaSetDecisions(entry, elections);
+        recovery = new RecoveryDecisions(entry, elections);
+        uploads = new UploadDecisions(entry);
+        topics = new TopicDecisions(entry);
+        access = new AccessDecisions(entry);
+    }
+
+    /** Returns a live view of the records so far. */
+    public List<MetadataRecord> getRecords() {
+        return entry.getRecords();
+    }
+
+    /** Returns the image after the records so far. Its position is an estimate, and it must not be published. */
+    public MetadataImage getImage() {
+        return entry.getImage();
+    }
+
+    /**
+     * Decides {@code request} and returns its result.
+     *
+     * @throws RequestException if it is refused; a refused {@link ControllerRequest.AlterPartition} may have added a record
+     */
+    @SuppressWarnings("unchecked") // Each case returns the result type that its request declares.
+    public <R> R decideRequest(ControllerRequest<R> request) {
+        requireFormat();
+        return (R) dispatchRequest(request);
+    }
+
+    /** Gives a new cluster its id and its time. It changes nothing in a formatted cluster. */
+    public void formatCluster(UUID clusterId, long clusterTimeMs) {
+        if (!getImage().isFormatted()) {
+            entry.addRecord(new MetadataRecord.ClusterFormatted(clusterId, clusterTimeMs));
+        }
+    }
+
+    /**
+     * Registers a broker as active, and returns its broker epoch. A repetition with the same start id changes nothing.
+     *
+     * @throws RequestException if the broker's data directory belongs to another cluster
+     */
+    public long registerBroker(BrokerStart start) {
+        requireFormat();
+        return brokers.registerBroker(start);
+    }
+
+    /**
+     * Fences, stops or activates a broker, and moves all of its partitions in this entry.
+     *
+     * @throws RequestException if {@code brokerEpoch} is not current
+     */
+    public void changeBrokerStatus(int brokerId, long brokerEpoch, BrokerRegistration.Status status) {
+        brokers.changeStatus(brokerId, brokerEpoch, status);
+    }
+
+    /** Sets the cluster time, unless {@code clusterTimeMs} is not above it. */
+    public void advanceClusterTime(long clusterTimeMs) {
+        if (clusterTimeMs > getImage().clusterTimeMs()) {
+            entry.addRecord(new MetadataRecord.ClusterTimeAdvanced(clusterTimeMs));
+        }
+    }
+
+    /** Returns up to {@code maxCount} partitions with a sufficient ISR to their preferred leaders. It scans all partitions. */
+    public void restorePreferredLeaders(int maxCount) {
+        elections.restorePreferredLeaders(maxCount);
+    }
+
+    /**
+     * Stops waiting for eligible replicas whose brokers all satisfy {@code isLongUnavailable}. A fully uploaded partition
+     * resumes; any other gets a read-only leader until those replicas return. It scans all partitions.
+     */
+    public void electWithoutUnavailableReplicas(IntPredicate isLongUnavailable) {
+        elections.electWithoutUnavailableReplicas(isLongUnavailable);
+    }
+
+    /** Removes completed deletions from the queue, and queues aborted uploads for their second pass. */
+    public void confirmDeletions(List<Long> deletionIds) {
+        List<Long> queuedIds = deletionIds.stream()
+                .filter(getImage().deletionQueue().deletions()::containsKey)
+                .toList();
+        if (!queuedIds.isEmpty()) {
+            entry.addRecord(new MetadataRecord.DeletionsConfirmed(queuedIds));
+        }
+    }
+
+    /** Resumes the recovered partitions whose gaps are in the bucket, in the snapshot at {@code snapshotIndex}. */
+    public void confirmSnapshot(long snapshotIndex) {
+        recovery.confirmSnapshot(snapshotIndex);
+    }
+
+    private Object dispatchRequest(ControllerRequest<?> request) {
+        switch (request) {
+            case ControllerRequest.CreateTopic create -> {
+                return topics.createTopic(create);
+            }
+            case ControllerRequest.AllocateProducerIds _ -> {
+                return allocateProducerIds();
+            }
+            case ControllerRequest.RecoverPartition recover -> {
+                return recovery.recoverPartition(recover.partitionId());
+            }
+            case ControllerRequest.ReadBarrier _ -> {}
+            case ControllerRequest.AlterPartition alter -> replicaSets.alterPartition(alter);
+            case ControllerRequest.ReassignPartition reassign ->
+                replicaSets.reassignPartition(reassign.partitionId(), reassign.targetReplicas());
+            case ControllerRequest.ResignLeadership resign ->
+                elections.resignLeadership(resign.partitionId(), resign.leaderEpoch());
+            case ControllerRequest.ReportLog report -> elections.reportLog(report);
+            case ControllerRequest.ElectPreferredLeader elect -> elections.electPreferredLeader(elect.partitionId());
+            case ControllerRequest.BeginUpload begin -> uploads.beginUpload(begin.partitionId(), begin.upload());
+            case ControllerRequest.AbortUpload abort -> uploads.abortUpload(abort.partitionId(), abort.objectId());
+            case ControllerRequest.CommitSegment commit ->
+                uploads.commitSegment(commit.partitionId(), commit.segment());
+            case ControllerRequest.CommitPage commit ->
+                uploads.commitPage(commit.partitionId(), commit.page(), commit.replacedPageId());
+            case ControllerRequest.AdvanceLogStart advance -> uploads.advanceLogStart(advance);
+            case ControllerRequest.CreatePartitions create -> topics.createPartitions(create);
+            case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(alter);
+            case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(delete.topicId());
+            case ControllerRequest.EnableDeletion _ -> entry.addRecord(new MetadataRecord.DeletionEnabled());
+            case ControllerRequest.AlterScramCredential alter ->
+                access.alterCredential(alter.identity(), alter.credential());
+            case ControllerRequest.AlterAcls alter -> access.alterAcls(alter.addedAcls(), alter.removedAcls());
+            case ControllerRequest.AlterQuotas alter -> access.alterQuotas(alter);
+        }
+        return new ControllerRequest.Done();
+    }
+
+    private ProducerIdBlock allocateProducerIds() {
+        long firstId = getImage().nextProducerId();
+        entry.addRecord(new MetadataRecord.ProducerIdsAllocated(firstId + PRODUCER_ID_BLOCK_SIZE));
+        return new ProducerIdBlock(firstId, PRODUCER_ID_BLOCK_SIZE);
+    }
+
+    private void requireFormat() {
+        if (!getImage().isFormatted()) {
+            throw new RequestException(Errors.NOT_CONTROLLER, "The cluster is not formatted yet");
+        }
+    }
+}

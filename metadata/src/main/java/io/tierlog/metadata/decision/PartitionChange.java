@@ -1,0 +1,170 @@
+package io.tierlog.metadata.decision;
+
+import static io.tierlog.metadata.PartitionState.NO_LEADER;
+import static io.tierlog.metadata.decision.BrokerIds.concatenateLists;
+import static io.tierlog.metadata.decision.BrokerIds.removeIds;
+import static io.tierlog.metadata.decision.BrokerIds.retainIds;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import java.util.List;
+
+/**
+ * A change of one {@link PartitionState} in progress. It keeps the eligible set consistent with the ISR, and raises each
+ * epoch at most once.
+ */
+final class PartitionChange {
+    private final PartitionId partitionId;
+    private final Partition original;
+    private List<Integer> replicas;
+    private List<Integer> isr;
+    private List<Integer> eligibleReplicas;
+    private List<Integer> restartedReplicas;
+    private List<Integer> addingReplicas;
+    private List<Integer> removingReplicas;
+    private int leaderId;
+    private int leaderEpoch;
+    private int minIsrSize;
+    private boolean readOnly;
+    private boolean fullyUploaded;
+    private int resetEpoch;
+
+    PartitionChange(PartitionId partitionId, Partition partition) {
+        this.partitionId = partitionId;
+        original = partition;
+        PartitionState state = partition.state();
+        replicas = state.replicas();
+        isr = state.isr();
+        eligibleReplicas = state.eligibleReplicas();
+        restartedReplicas = state.restartedReplicas();
+        addingReplicas = state.addingReplicas();
+        removingReplicas = state.removingReplicas();
+        leaderId = state.leaderId();
+        leaderEpoch = state.leaderEpoch();
+        minIsrSize = state.minIsrSize();
+        readOnly = state.readOnly();
+        fullyUploaded = state.fullyUploaded();
+        resetEpoch = state.resetEpoch();
+    }
+
+    PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    RemoteLog getRemoteLog() {
+        return original.remoteLog();
+    }
+
+    PartitionState getOriginalState() {
+        return original.state();
+    }
+
+    /** Returns the state with the changes so far, and the original partition epoch. */
+    PartitionState getState() {
+        return buildState(original.state().partitionEpoch());
+    }
+
+    PartitionState buildNextState() {
+        return buildState(original.state().partitionEpoch() + 1);
+    }
+
+    /**
+     * Sets the ISR and its minimum. Below the minimum the high watermark has stopped, so the members that leave hold every
+     * committed record until the minimum is restored.
+     */
+    void setIsr(List<Integer> newIsr, int newMinIsrSize) {
+        List<Integer> completeReplicas =
+                newIsr.size() >= newMinIsrSize ? List.of() : concatenateLists(eligibleReplicas, isr);
+        isr = retainIds(replicas, newIsr);
+        minIsrSize = newMinIsrSize;
+        setEligibleReplicas(removeIds(retainIds(replicas, completeReplicas), isr));
+    }
+
+    /** Takes a broker out of the ISR and the leadership. */
+    void removeBroker(int brokerId) {
+        if (isr.contains(brokerId)) {
+            setIsr(removeIds(isr, List.of(brokerId)), minIsrSize);
+        }
+        if (leaderId == brokerId) {
+            setLeader(NO_LEADER, false);
+        }
+    }
+
+    void markRestarted(int brokerId) {
+        restartedReplicas = retainIds(eligibleReplicas, concatenateLists(restartedReplicas, List.of(brokerId)));
+    }
+
+    void removeEligibility(int brokerId) {
+        setEligibleReplicas(removeIds(eligibleReplicas, List.of(brokerId)));
+    }
+
+    /** Elects an ISR member, or, if the ISR is empty, a replica that becomes its only member. */
+    void electLeader(int brokerId) {
+        if (isr.isEmpty()) {
+            setIsr(List.of(brokerId), minIsrSize);
+        }
+        setLeader(brokerId, false);
+    }
+
+    void electReadOnlyLeader(int brokerId) {
+        setLeader(brokerId, true);
+    }
+
+    /** Elects a replica that discards its log and continues at the remote end offset. */
+    void electLeaderWithReset(int brokerId) {
+        setEligibleReplicas(List.of());
+        electLeader(brokerId);
+        resetEpoch = leaderEpoch;
+    }
+
+    /** Gives up the records above the remote end offset, so that every remaining record is uploaded. */
+    void abandonTail() {
+        setEligibleReplicas(List.of());
+        fullyUploaded = true;
+    }
+
+    void setFullyUploaded(boolean isFullyUploaded) {
+        fullyUploaded = isFullyUploaded;
+    }
+
+    /** Sets the assignment. A broker that leaves it leaves the ISR, the eligible set and the leadership too. */
+    void setReplicas(List<Integer> newReplicas, List<Integer> newAddingReplicas, List<Integer> newRemovingReplicas) {
+        replicas = List.copyOf(newReplicas);
+        addingReplicas = newAddingReplicas;
+        removingReplicas = newRemovingReplicas;
+        setIsr(retainIds(isr, replicas), minIsrSize);
+        if (leaderId != NO_LEADER && !replicas.contains(leaderId)) {
+            setLeader(NO_LEADER, false);
+        }
+    }
+
+    private void setLeader(int brokerId, boolean isReadOnly) {
+        leaderId = brokerId;
+        readOnly = isReadOnly;
+        leaderEpoch = Math.incrementExact(original.state().leaderEpoch());
+    }
+
+    private void setEligibleReplicas(List<Integer> brokerIds) {
+        eligibleReplicas = brokerIds;
+        restartedReplicas = retainIds(brokerIds, restartedReplicas);
+    }
+
+    private PartitionState buildState(int partitionEpoch) {
+        return new PartitionState(
+                replicas,
+                isr,
+                eligibleReplicas,
+                restartedReplicas,
+                addingReplicas,
+                removingReplicas,
+                leaderId,
+                leaderEpoch,
+                partitionEpoch,
+                minIsrSize,
+                readOnly,
+                fullyUploaded,
+                resetEpoch);
+    }
+}

@@ -1,0 +1,134 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.Topic;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The records decided so far for one entry, and the image as it will be if that entry commits. */
+final class PendingEntry {
+    private final DecisionInputs inputs;
+    private final MetadataPosition position;
+    private final List<MetadataRecord> records = new ArrayList<>();
+    private MetadataImage image;
+
+    PendingEntry(MetadataImage image, DecisionInputs inputs) {
+        this.image = image;
+        this.inputs = inputs;
+        position =
+                new MetadataPosition(image.position().term(), image.position().index() + 1);
+    }
+
+    void addRecord(MetadataRecord record) {
+        image = image.applyEntry(position, List.of(record));
+        records.add(record);
+    }
+
+    List<MetadataRecord> getRecords() {
+        return Collections.unmodifiableList(records);
+    }
+
+    MetadataImage getImage() {
+        return image;
+    }
+
+    DecisionInputs getInputs() {
+        return inputs;
+    }
+
+    Topic requireTopic(UUID topicId) {
+        Topic topic = image.getTopic(topicId);
+        if (topic == null) {
+            throw new RequestException(Errors.UNKNOWN_TOPIC_ID, "No topic has topicId=" + topicId);
+        }
+        return topic;
+    }
+
+    Partition requirePartition(PartitionId partitionId) {
+        Partition partition = image.getPartition(partitionId);
+        if (partition == null) {
+            throw new RequestException(
+                    Errors.UNKNOWN_TOPIC_OR_PARTITION, "Partition %s does not exist".formatted(partitionId));
+        }
+        return partition;
+    }
+
+    Partition requireLeaderEpoch(PartitionId partitionId, int leaderEpoch) {
+        Partition partition = requirePartition(partitionId);
+        int currentEpoch = partition.state().leaderEpoch();
+        if (leaderEpoch != currentEpoch) {
+            throw new RequestException(
+                    leaderEpoch < currentEpoch ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH,
+                    "leaderEpoch=%d is not the current leaderEpoch=%d of partition %s"
+                            .formatted(leaderEpoch, currentEpoch, partitionId));
+        }
+        return partition;
+    }
+
+    Partition requireWritableLeader(PartitionId partitionId, int leaderEpoch) {
+        Partition partition = requireLeaderEpoch(partitionId, leaderEpoch);
+        if (!partition.state().hasWritableLeader()) {
+            throw new RequestException(
+                    Errors.NOT_LEADER_OR_FOLLOWER,
+                    "Partition %s has no writable leader in leaderEpoch=%d".formatted(partitionId, leaderEpoch));
+        }
+        return partition;
+    }
+
+    BrokerRegistration requireBrokerEpoch(int brokerId, long brokerEpoch) {
+        BrokerRegistration broker = image.getBroker(brokerId);
+        if (broker == null) {
+            throw new RequestException(
+                    Errors.BROKER_ID_NOT_REGISTERED, "Broker %d is not registered".formatted(brokerId));
+        }
+        if (broker.brokerEpoch() != brokerEpoch) {
+            throw new RequestException(
+                    Errors.STALE_BROKER_EPOCH,
+                    "brokerEpoch=%d is not the current brokerEpoch=%d of broker %d"
+                            .formatted(brokerEpoch, broker.brokerEpoch(), brokerId));
+        }
+        return broker;
+    }
+
+    boolean isActiveInEpoch(int brokerId, long brokerEpoch) {
+        BrokerRegistration broker = image.getBroker(brokerId);
+        return broker != null
+                && broker.brokerEpoch() == brokerEpoch
+                && broker.status() == BrokerRegistration.Status.ACTIVE;
+    }
+
+    List<Integer> filterActiveBrokers(List<Integer> brokerIds) {
+        return brokerIds.stream().filter(image::isBrokerActive).toList();
+    }
+
+    /** Requires a non-empty list of distinct, registered brokers. */
+    void validateReplicas(List<Integer> replicas) {
+        if (replicas.isEmpty()) {
+            throw new RequestException(Errors.INVALID_REPLICA_ASSIGNMENT, "The replica assignment is empty");
+        }
+        Set<Integer> brokerIds = new HashSet<>();
+        for (Integer brokerId : replicas) {
+            if (brokerId == null || image.getBroker(brokerId) == null) {
+                throw new RequestException(
+                        Errors.INVALID_REPLICA_ASSIGNMENT,
+                        "The replica assignment includes broker %s, which is not registered".formatted(brokerId));
+            }
+            if (!brokerIds.add(brokerId)) {
+                throw new RequestException(
+                        Errors.INVALID_REPLICA_ASSIGNMENT,
+                        "The replica assignment includes broker %d more than once".formatted(brokerId));
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Assigns the replicas of new partitions. The registered brokers form a ring on which racks alternate, and a partition's
+ * replicas lie close together on it, which limits each broker's peers. Within that limit the least loaded brokers are
+ * chosen, first by the load of the topic and then by that of the cluster. See {@code journal/replica-placement.md}.
+ */
+final class ReplicaPlacer {
+    /** The greatest ring distance between two replicas of a partition; a broker has at most twice as many peers. */
+    private static final int MAX_PEER_DISTANCE = 5;
+
+    private final List<BrokerRegistration> ring;
+    private final Map<Integer, Integer> ringIndexesById = new HashMap<>();
+    private final Load topicLoad;
+    private final Load clusterLoad;
+
+    /** Counts by ring index. */
+    private static final class Load {
+        final int[] leaderCounts;
+        final int[] replicaCounts;
+        /** By leader and follower; equal counts spread the load of a failed leader over all of its peers. */
+        final int[][] pairCounts;
+
+        Load(int brokerCount) {
+            leaderCounts = new int[brokerCount];
+            replicaCounts = new int[brokerCount];
+            pairCounts = new int[brokerCount][brokerCount];
+        }
+
+        void addLeader(int leader) {
+            leaderCounts[leader]++;
+            replicaCounts[leader]++;
+        }
+
+        void addFollower(int leader, int follower) {
+            replicaCounts[follower]++;
+            pairCounts[leader][follower]++;
+        }
+
+        int getFollowerCost(int leader, int follower) {
+            return replicaCounts[follower] + pairCounts[leader][follower];
+        }
+    }
+
+    ReplicaPlacer(MetadataImage image, List<Partition> topicPartitions) {
+        ring = buildRing(image.brokers().values());
+        for (int index = 0; index < ring.size(); index++) {
+            ringIndexesById.put(ring.get(index).brokerId(), index);
+        }
+        topicLoad = new Load(ring.size());
+        clusterLoad = new Load(ring.size());
+        topicPartitions.forEach(partition -> addPartition(topicLoad, partition));
+        image.forEachPartition((_, partition) -> addPartition(clusterLoad, partition));
+    }
+
+    int getPartitionCount() {
+        return IntStream.of(clusterLoad.leaderCounts).sum();
+    }
+
+    int getReplicaCount() {
+        return IntStream.of(clusterLoad.replicaCounts).sum();
+    }
+
+    /** Requires an active broker and {@code replicationFactor} registered ones. */
+    List<List<Integer>> placeReplicas(int partitionCount, int replicationFactor) {
+        // All leaders come first, so that the choice of followers sees their load.
+        int[] leaders = new int[partitionCount];
+        Arrays.setAll(leaders, _ -> placeLeader());
+        List<List<Integer>> assignments = new ArrayList<>();
+        for (int leader : leaders) {
+            List<Integer> members = new ArrayList<>(List.of(leader));
+            while (members.size() < replicationFactor) {
+                members.add(placeFollower(members));
+            }
+            assignments.add(
+                    members.stream().map(index -> ring.get(index).brokerId()).toList());
+        }
+        return assignments;
+    }
+
+    private int placeLeader() {
+        int leader = findCheapestBroker(List.of(), index -> new int[] {
+            topicLoad.leaderCounts[index], clusterLoad.leaderCounts[index], clusterLoad.replicaCounts[index]
+        });
+        topicLoad.addLeader(leader);
+        clusterLoad.addLeader(leader);
+        return leader;
+    }
+
+    private int placeFollower(List<Integer> members) {
+        int leader = members.getFirst();
+        int follower = findCheapestBroker(members, index -> new int[] {
+            countRackMembers(members, index),
+            getExcessDistance(members, index),
+            topicLoad.getFollowerCost(leader, index),
+            clusterLoad.getFollowerCost(leader, index)
+        });
+        topicLoad.addFollower(leader, follower);
+        clusterLoad.addFollower(leader, follower);
+        return follower;
+    }
+
+    /** Returns the ring index with the lexicographically lowest costs; an inactive broker only if no other is left. */
+    private int findCheapestBroker(List<Integer> excludedIndexes, IntFunction<int[]> computeCosts) {
+        int bestIndex = -1;
+        int[] bestCosts = {};
+        for (int index = 0; index < ring.size(); index++) {
+            if (excludedIndexes.contains(index)) {
+                continue;
+            }
+            int[] costs = computeCosts.apply(index);
+            if (bestIndex < 0
+                    || (isActive(index) != isActive(bestIndex)
+                            ? isActive(index)
+                            : Arrays.compare(costs, bestCosts) < 0)) {
+                bestIndex = index;
+                bestCosts = costs;
+            }
+        }
+        return bestIndex;
+    }
+
+    private boolean isActive(int index) {
+        return ring.get(index).status() == BrokerRegistration.Status.ACTIVE;
+    }
+
+    private int countRackMembers(List<Integer> members, int index) {
+        int memberCount = 0;
+        for (int member : members) {
+            if (Objects.equals(ring.get(member).rack(), ring.get(index).rack())) {
+                memberCount++;
+            }
+        }
+        return memberCount;
+    }
+
+    private int getExcessDistance(List<Integer> members, int index) {
+        int excessDistance = 0;
+        for (int member : members) {
+            int distance = Math.abs(member - index);
+            excessDistance = Math.max(excessDistance, Math.min(distance, ring.size() - distance) - MAX_PEER_DISTANCE);
+        }
+        return excessDistance;
+    }
+
+    private void addPartition(Load load, Partition partition) {
+        List<Integer> replicas = partition.state().replicas();
+        int leader = getRingIndex(replicas.getFirst());
+        load.addLeader(leader);
+        for (int brokerId : replicas.subList(1, replicas.size())) {
+            load.addFollower(leader, getRingIndex(brokerId));
+        }
+    }
+
+    private int getRingIndex(int brokerId) {
+        return Objects.requireNonNull(ringIndexesById.get(brokerId), "A replica's broker is always registered");
+    }
+
+    /** Spreads each rack's brokers evenly over the ring, also when racks differ in size. */
+    private static List<BrokerRegistration> buildRing(Collection<BrokerRegistration> brokers) {
+        record RingSlot(double fraction, BrokerRegistration broker) {}
+        List<RingSlot> slots = new ArrayList<>();
+        Map<String, List<BrokerRegistration>> brokersByRack = brokers.stream()
+                .collect(Collectors.groupingBy(
+                        broker -> Objects.requireNonNullElse(broker.rack(), ""), TreeMap::new, Collectors.toList()));
+        for (List<BrokerRegistration> rack : brokersByRack.values()) {
+            for (int index = 0; index < rack.size(); index++) {
+                slots.add(new RingSlot((index + 0.5) / rack.size(), rack.get(index)));
+            }
+        }
+        return slots.stream()
+                .sorted(Comparator.comparingDouble(RingSlot::fraction))
+                .map(RingSlot::broker)
+                .toList();
+    }
+}

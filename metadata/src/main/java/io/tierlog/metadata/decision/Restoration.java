@@ -1,0 +1,141 @@
+package io.tierlog.metadata.decision;
+
+import static io.tierlog.metadata.decision.BrokerIds.concatenateLists;
+import static io.tierlog.metadata.decision.BrokerIds.retainIds;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DeletionQueue;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.Topic;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePVector;
+
+/** Turns a snapshot from the bucket into the first image of a new generation. */
+public final class Restoration {
+    /** The highest generation that fits into a leader epoch. */
+    public static final int MAX_GENERATION = PartitionState.getGeneration(Integer.MAX_VALUE);
+
+    /** The number of low bits of a producer id that count allocations; the bits above them hold the generation. */
+    private static final int PRODUCER_ID_COUNTER_BITS = 48;
+
+    /** Matches no process, so that every broker registers again. */
+    private static final UUID NO_START_ID = new UUID(0, 0);
+
+    private Restoration() {}
+
+    /**
+     * Returns the first image of {@code generation}. No partition has a leader, and the replicas that held every committed
+     * record count as restarted. Open uploads and queued deletions are dropped, since their objects may have been
+     * committed or adopted since; deletion is off.
+     *
+     * @param foundSegments verified segment objects from the bucket, in any order; those that continue a chain extend it
+     */
+    public static MetadataImage createFirstImage(
+            MetadataImage snapshot, int generation, Map<PartitionId, List<RemoteSegment>> foundSegments) {
+        if (generation <= snapshot.generation() || generation > MAX_GENERATION) {
+            throw new IllegalArgumentException("generation=%d must be above the snapshot's generation=%d and at most %d"
+                    .formatted(generation, snapshot.generation(), MAX_GENERATION));
+        }
+        MetadataImage image = new MetadataImage(
+                snapshot.clusterId(),
+                generation,
+                MetadataPosition.NONE,
+                snapshot.clusterTimeMs(),
+                snapshot.brokers().values().stream()
+                        .collect(TreePMap.toTreePMap(BrokerRegistration::brokerId, Restoration::restoreBroker)),
+                snapshot.topics().values().stream()
+                        .collect(TreePMap.toTreePMap(Topic::topicId, topic -> restoreTopic(topic, generation))),
+                snapshot.topicIdsByName(),
+                (long) generation << PRODUCER_ID_COUNTER_BITS,
+                DeletionQueue.EMPTY.withEnabled(false),
+                TreePMap.empty(),
+                snapshot.accessControl());
+        for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
+            image = extendChain(image, found.getKey(), found.getValue());
+        }
+        return image;
+    }
+
+    private static BrokerRegistration restoreBroker(BrokerRegistration broker) {
+        return new BrokerRegistration(
+                broker.brokerId(),
+                broker.brokerEpoch(),
+                NO_START_ID,
+                broker.directoryId(),
+                broker.clientAddress(),
+                broker.replicationAddress(),
+                broker.rack(),
+                broker.shardCount(),
+                BrokerRegistration.Status.FENCED);
+    }
+
+    private static Topic restoreTopic(Topic topic, int generation) {
+        List<Partition> partitions = topic.partitions().stream()
+                .map(partition -> restorePartition(partition, generation))
+                .toList();
+        return new Topic(topic.topicId(), topic.name(), topic.config(), TreePVector.from(partitions));
+    }
+
+    private static Partition restorePartition(Partition partition, int generation) {
+        PartitionState state = partition.state();
+        RemoteLog log = partition.remoteLog();
+        List<Integer> eligibleReplicas =
+                retainIds(state.replicas(), concatenateLists(state.isr(), state.eligibleReplicas()));
+        // The leader may have withdrawn fullyUploaded and accepted writes after the snapshot.
+        boolean fullyUploaded = false;
+        return new Partition(
+                new PartitionState(
+                        state.replicas(),
+                        List.of(),
+                        eligibleReplicas,
+                        eligibleReplicas,
+                        state.addingReplicas(),
+                        state.removingReplicas(),
+                        PartitionState.NO_LEADER,
+                        PartitionState.getFirstLeaderEpoch(generation),
+                        state.partitionEpoch() + 1,
+                        state.minIsrSize(),
+                        false,
+                        fullyUploaded,
+                        state.resetEpoch()),
+                new RemoteLog(
+                        log.logStartOffset(),
+                        log.endOffset(),
+                        log.pages(),
+                        log.segments(),
+                        log.epochs(),
+                        log.gaps(),
+                        List.of()));
+    }
+
+    /** Only committed records are uploaded, so any copy of a segment is right. The latest is least likely to be aborted. */
+    private static MetadataImage extendChain(
+            MetadataImage initialImage, PartitionId partitionId, List<RemoteSegment> segments) {
+        Comparator<RemoteSegment> order = Comparator.comparingLong(RemoteSegment::startOffset)
+                .thenComparingInt(segment -> -segment.uploaderEpoch())
+                .thenComparing(RemoteSegment::segmentId);
+        MetadataImage image = initialImage;
+        for (RemoteSegment segment : segments.stream().sorted(order).toList()) {
+            Partition partition = image.getPartition(partitionId);
+            if (partition != null && UploadDecisions.continuesChain(partition.remoteLog(), segment)) {
+                image = image.applyEntry(
+                        image.position(),
+                        List.of(new MetadataRecord.SegmentCommitted(
+                                partitionId, segment.withCommitTime(image.clusterTimeMs()))));
+            }
+        }
+        return image;
+    }
+}

@@ -1,0 +1,228 @@
+package io.tierlog.metadata.decision;
+
+import static io.tierlog.metadata.decision.BrokerIds.removeIds;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.rpc.ControllerRequest.AlterTopicSettings;
+import io.tierlog.metadata.rpc.ControllerRequest.CreatePartitions;
+import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
+import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Creation, growth, settings and deletion of topics. */
+final class TopicDecisions {
+    private static final int USE_DEFAULT = -1;
+    private static final int DEFAULT_PARTITION_COUNT = 1;
+    private static final int DEFAULT_REPLICATION_FACTOR = 3;
+
+    private final PendingEntry entry;
+
+    TopicDecisions(PendingEntry entry) {
+        this.entry = entry;
+    }
+
+    CreatedTopic createTopic(CreateTopic request) {
+        validateName(request.name());
+        TopicConfig config = TopicConfig.parseSettings(request.settings());
+        List<List<Integer>> assignments = request.assignments();
+        int partitionCount = request.partitionCount();
+        int replicationFactor = request.replicationFactor();
+        if (assignments.isEmpty()) {
+            partitionCount = partitionCount == USE_DEFAULT ? DEFAULT_PARTITION_COUNT : partitionCount;
+            replicationFactor = replicationFactor == USE_DEFAULT ? DEFAULT_REPLICATION_FACTOR : replicationFactor;
+        } else if (partitionCount == USE_DEFAULT && replicationFactor == USE_DEFAULT) {
+            partitionCount = assignments.size();
+            replicationFactor = assignments.getFirst().size();
+        } else {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST,
+                    "With explicit assignments, partitionCount=%d and replicationFactor=%d must be -1"
+                            .formatted(partitionCount, replicationFactor));
+        }
+        if (partitionCount < 1) {
+            throw new RequestException(
+                    Errors.INVALID_PARTITIONS, "The number of partitions must be positive, but is " + partitionCount);
+        }
+        List<PartitionState> states = createStates(config, List.of(), partitionCount, replicationFactor, assignments);
+        UUID topicId = createTopicId();
+        if (!request.validateOnly()) {
+            entry.addRecord(new MetadataRecord.TopicChanged(topicId, request.name(), config));
+            entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, states));
+        }
+        return new CreatedTopic(topicId, partitionCount, replicationFactor, config.explicitSettings());
+    }
+
+    void createPartitions(CreatePartitions request) {
+        Topic topic = entry.requireTopic(request.topicId());
+        if (topic.isInternal()) {
+            throw new RequestException(
+                    Errors.INVALID_TOPIC_EXCEPTION,
+                    "The partition count of %s cannot change, since it maps groups to coordinators"
+                            .formatted(topic.name()));
+        }
+        int currentCount = topic.partitions().size();
+        if (request.partitionCount() <= currentCount) {
+            throw new RequestException(
+                    Errors.INVALID_PARTITIONS,
+                    "Topic '%s' has %d partitions, so %d would not be an increase"
+                            .formatted(topic.name(), currentCount, request.partitionCount()));
+        }
+        List<PartitionState> states = createStates(
+                topic.config(),
+                topic.partitions(),
+                request.partitionCount() - currentCount,
+                topic.getReplicationFactor(),
+                request.assignments());
+        if (!request.validateOnly()) {
+            entry.addRecord(new MetadataRecord.PartitionsAdded(topic.topicId(), states));
+        }
+    }
+
+    void alterSettings(AlterTopicSettings request) {
+        Topic topic = entry.requireTopic(request.topicId());
+        Map<String, String> settings = new TreeMap<>();
+        if (!request.replaceAll()) {
+            settings.putAll(topic.config().explicitSettings());
+        }
+        request.removedSettings().forEach(settings::remove);
+        settings.putAll(request.changedSettings());
+        TopicConfig config = TopicConfig.parseSettings(settings);
+        if (!request.validateOnly() && !config.equals(topic.config())) {
+            entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), config));
+        }
+    }
+
+    void deleteTopic(UUID topicId) {
+        Topic topic = entry.requireTopic(topicId);
+        if (topic.isInternal()) {
+            throw new RequestException(
+                    Errors.INVALID_TOPIC_EXCEPTION,
+                    "Cannot delete %s, which holds the committed offsets of all groups".formatted(topic.name()));
+        }
+        entry.addRecord(new MetadataRecord.TopicDeleted(topicId));
+        entry.getInputs().logReports().removeTopic(topicId);
+    }
+
+    private void validateName(String name) {
+        try {
+            org.apache.kafka.common.internals.Topic.validate(name);
+        } catch (InvalidTopicException e) {
+            throw new RequestException(Errors.INVALID_TOPIC_EXCEPTION, String.valueOf(e.getMessage()));
+        }
+        if (entry.getImage().getTopic(name) != null) {
+            throw new RequestException(Errors.TOPIC_ALREADY_EXISTS, "Topic '%s' already exists.".formatted(name));
+        }
+    }
+
+    private List<PartitionState> createStates(
+            TopicConfig config,
+            List<Partition> existingPartitions,
+            int addedCount,
+            int replicationFactor,
+            List<List<Integer>> assignments) {
+        if (assignments.isEmpty()) {
+            validateReplicationFactor(replicationFactor);
+        } else {
+            validateAssignments(assignments, addedCount, replicationFactor);
+        }
+        ReplicaPlacer placer = new ReplicaPlacer(entry.getImage(), existingPartitions);
+        long partitionCount = (long) placer.getPartitionCount() + addedCount;
+        long replicaCount = placer.getReplicaCount() + (long) addedCount * replicationFactor;
+        if (partitionCount > MetadataLimits.MAX_PARTITION_COUNT || replicaCount > MetadataLimits.MAX_REPLICA_COUNT) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "With %d more partitions the cluster would have %d partitions and %d replicas; the limits are %d and %d"
+                            .formatted(
+                                    addedCount,
+                                    partitionCount,
+                                    replicaCount,
+                                    MetadataLimits.MAX_PARTITION_COUNT,
+                                    MetadataLimits.MAX_REPLICA_COUNT));
+        }
+        return (assignments.isEmpty() ? placer.placeReplicas(addedCount, replicationFactor) : assignments)
+                .stream().map(replicas -> createState(replicas, config)).toList();
+    }
+
+    private void validateReplicationFactor(int replicationFactor) {
+        MetadataImage image = entry.getImage();
+        if (replicationFactor < 1 || replicationFactor > image.brokers().size()) {
+            throw new RequestException(
+                    Errors.INVALID_REPLICATION_FACTOR,
+                    "The replication factor %d must be between 1 and the number of registered brokers, %d"
+                            .formatted(replicationFactor, image.brokers().size()));
+        }
+        if (image.brokers().keySet().stream().noneMatch(image::isBrokerActive)) {
+            throw new RequestException(
+                    Errors.INVALID_REPLICATION_FACTOR,
+                    "Cannot place %d replicas: no broker is active".formatted(replicationFactor));
+        }
+    }
+
+    private void validateAssignments(List<List<Integer>> assignments, int addedCount, int replicationFactor) {
+        if (assignments.size() != addedCount) {
+            throw new RequestException(
+                    Errors.INVALID_REPLICA_ASSIGNMENT,
+                    "%d partitions are added, but %d assignments are given".formatted(addedCount, assignments.size()));
+        }
+        for (List<Integer> replicas : assignments) {
+            entry.validateReplicas(replicas);
+            if (replicas.size() != replicationFactor) {
+                throw new RequestException(
+                        Errors.INVALID_REPLICA_ASSIGNMENT,
+                        "The assignment %s does not have the topic's replication factor %d"
+                                .formatted(replicas, replicationFactor));
+            }
+            if (entry.filterActiveBrokers(replicas).isEmpty()) {
+                throw new RequestException(
+                        Errors.INVALID_REPLICA_ASSIGNMENT,
+                        "No broker of the assignment %s is active".formatted(replicas));
+            }
+        }
+    }
+
+    private PartitionState createState(List<Integer> replicas, TopicConfig config) {
+        List<Integer> isr = entry.filterActiveBrokers(replicas);
+        int minIsrSize = Math.min(config.minIsrSize(), replicas.size());
+        // Nothing is committed below the minimum, so an empty replica holds every committed record.
+        List<Integer> eligibleReplicas = isr.size() < minIsrSize ? removeIds(replicas, isr) : List.of();
+        return new PartitionState(
+                List.copyOf(replicas),
+                isr,
+                eligibleReplicas,
+                List.of(),
+                List.of(),
+                List.of(),
+                isr.getFirst(),
+                PartitionState.getFirstLeaderEpoch(entry.getImage().generation()),
+                0,
+                minIsrSize,
+                false,
+                false,
+                LogPosition.NO_EPOCH);
+    }
+
+    /** Returns an unused id. Kafka reserves ids with zero high bits, and its tools read a leading dash as an option. */
+    private UUID createTopicId() {
+        RandomGenerator random = entry.getInputs().random();
+        while (true) {
+            UUID topicId = new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
+            if (entry.getImage().getTopic(topicId) == null) {
+                return topicId;
+            }
+        }
+    }
+}

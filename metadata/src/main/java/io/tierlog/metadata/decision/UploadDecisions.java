@@ -1,0 +1,197 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes of the remote chain. A leader repeats a request whose outcome is unknown, so any request may also arrive late
+ * and twice. An object that is committed or aborted is therefore never opened again.
+ */
+final class UploadDecisions {
+    private final PendingEntry entry;
+
+    UploadDecisions(PendingEntry entry) {
+        this.entry = entry;
+    }
+
+    void beginUpload(PartitionId partitionId, OpenUpload upload) {
+        boolean isSegment = upload.kind() == OpenUpload.Kind.SEGMENT;
+        RemoteLog log = (isSegment
+                        ? entry.requireWritableLeader(partitionId, upload.uploaderEpoch())
+                        : entry.requireLeaderEpoch(partitionId, upload.uploaderEpoch()))
+                .remoteLog();
+        List<OpenUpload> knownUploads = Stream.of(
+                        log.openUploads().stream(),
+                        log.segments().stream().map(RemoteSegment::toUpload),
+                        log.pages().stream().map(PageReference::toUpload))
+                .flatMap(stream -> stream)
+                .filter(known -> known.objectId().equals(upload.objectId()))
+                .toList();
+        if (knownUploads.contains(upload)) {
+            return;
+        }
+        if (!knownUploads.isEmpty()
+                || entry.getImage().deletionQueue().abortedObjectIds().contains(upload.objectId())) {
+            throw createError(
+                    "objectId=%s of partition %s has been used before".formatted(upload.objectId(), partitionId));
+        }
+        if (isSegment && upload.startOffset() < log.endOffset()) {
+            throw createError("startOffset=%d is below remoteEndOffset=%d of partition %s"
+                    .formatted(upload.startOffset(), log.endOffset(), partitionId));
+        }
+        if (log.openUploads().size() >= MetadataLimits.MAX_OPEN_UPLOADS_PER_PARTITION) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "Partition %s has reached the limit of %d open uploads"
+                            .formatted(partitionId, MetadataLimits.MAX_OPEN_UPLOADS_PER_PARTITION));
+        }
+        if (isSegment && log.segments().size() >= MetadataLimits.MAX_RECENT_SEGMENTS_PER_PARTITION) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "Partition %s has reached the limit of %d segments outside manifest pages"
+                            .formatted(partitionId, MetadataLimits.MAX_RECENT_SEGMENTS_PER_PARTITION));
+        }
+        entry.addRecord(new MetadataRecord.UploadBegun(partitionId, upload));
+    }
+
+    void abortUpload(PartitionId partitionId, UUID objectId) {
+        Partition partition = entry.getImage().getPartition(partitionId);
+        if (partition != null
+                && partition.remoteLog().openUploads().stream()
+                        .anyMatch(upload -> upload.objectId().equals(objectId))) {
+            entry.addRecord(new MetadataRecord.UploadAborted(partitionId, objectId));
+        }
+    }
+
+    void commitSegment(PartitionId partitionId, RemoteSegment segment) {
+        RemoteLog log = entry.requirePartition(partitionId).remoteLog();
+        if (log.segments().stream().anyMatch(known -> known.equals(segment.withCommitTime(known.commitTimeMs())))) {
+            return;
+        }
+        entry.requireWritableLeader(partitionId, segment.uploaderEpoch());
+        long firstRecentOffset = log.segments().isEmpty()
+                ? log.endOffset()
+                : log.segments().getFirst().startOffset();
+        if (segment.startOffset() < firstRecentOffset
+                && segment.endOffset() <= firstRecentOffset
+                && !entry.getImage().deletionQueue().abortedObjectIds().contains(segment.segmentId())) {
+            // The entry has moved into a page or has expired since its commit.
+            return;
+        }
+        requireOpenUpload(partitionId, log, segment.toUpload());
+        if (!continuesChain(log, segment)) {
+            throw createError(
+                    "The segment [%d, %d) with dataEpoch=%d and uploaderEpoch=%d does not continue the remote chain of partition %s, which ends at %s"
+                            .formatted(
+                                    segment.startOffset(),
+                                    segment.endOffset(),
+                                    segment.dataEpoch(),
+                                    segment.uploaderEpoch(),
+                                    partitionId,
+                                    log.getEndPosition()));
+        }
+        entry.addRecord(new MetadataRecord.SegmentCommitted(
+                partitionId, segment.withCommitTime(entry.getImage().clusterTimeMs())));
+    }
+
+    static boolean continuesChain(RemoteLog log, RemoteSegment segment) {
+        return segment.startOffset() == log.endOffset()
+                && segment.endOffset() > segment.startOffset()
+                && segment.dataEpoch() >= log.getEndPosition().epoch()
+                && segment.dataEpoch() <= segment.uploaderEpoch();
+    }
+
+    void commitPage(PartitionId partitionId, PageReference page, @Nullable UUID replacedPageId) {
+        RemoteLog log = entry.requirePartition(partitionId).remoteLog();
+        if (log.pages().stream().anyMatch(known -> known.equals(page.withExpiredBytes(known.expiredBytes())))) {
+            return;
+        }
+        entry.requireLeaderEpoch(partitionId, page.uploaderEpoch());
+        requireOpenUpload(partitionId, log, page.toUpload());
+        PageReference replacedPage = replacedPageId == null || log.pages().isEmpty()
+                ? null
+                : log.pages().getLast();
+        if (replacedPageId != null
+                && (replacedPage == null || !replacedPage.pageId().equals(replacedPageId))) {
+            throw createError(
+                    "replacedPageId=%s is not the last page of partition %s".formatted(replacedPageId, partitionId));
+        }
+        if (!coversOldestEntries(page, replacedPage, log.segments())) {
+            throw createError(
+                    "The page [%d, %d) with segmentCount=%d and sizeBytes=%d does not match the oldest recent entries of partition %s"
+                            .formatted(
+                                    page.startOffset(),
+                                    page.endOffset(),
+                                    page.segmentCount(),
+                                    page.sizeBytes(),
+                                    partitionId));
+        }
+        entry.addRecord(new MetadataRecord.PageCommitted(
+                partitionId,
+                page.withExpiredBytes(replacedPage == null ? 0 : replacedPage.expiredBytes()),
+                replacedPage != null));
+    }
+
+    void advanceLogStart(AdvanceLogStart request) {
+        RemoteLog log = entry.requireLeaderEpoch(request.partitionId(), request.leaderEpoch())
+                .remoteLog();
+        long offset = request.logStartOffset();
+        if (offset > log.endOffset()) {
+            // Only a writable leader knows the high watermark, which bounds the offset.
+            entry.requireWritableLeader(request.partitionId(), request.leaderEpoch());
+            if (offset - log.endOffset() > PartitionState.OFFSET_CEILING_DISTANCE) {
+                throw new RequestException(
+                        Errors.OFFSET_OUT_OF_RANGE,
+                        "logStartOffset=%d is above every offset that partition %s can have assigned"
+                                .formatted(offset, request.partitionId()));
+            }
+        }
+        boolean updatesExpiredBytes = offset == log.logStartOffset()
+                && !log.pages().isEmpty()
+                && request.expiredPageBytes() > log.pages().getFirst().expiredBytes();
+        if (offset > log.logStartOffset() || updatesExpiredBytes) {
+            entry.addRecord(
+                    new MetadataRecord.LogStartAdvanced(request.partitionId(), offset, request.expiredPageBytes()));
+        }
+    }
+
+    private static boolean coversOldestEntries(
+            PageReference page, @Nullable PageReference replacedPage, List<RemoteSegment> segments) {
+        int addedCount = page.segmentCount() - (replacedPage == null ? 0 : replacedPage.segmentCount());
+        if (addedCount < 1 || addedCount > segments.size()) {
+            return false;
+        }
+        List<RemoteSegment> addedSegments = segments.subList(0, addedCount);
+        long sizeBytes =
+                addedSegments.stream().mapToLong(RemoteSegment::sizeBytes).sum()
+                        + (replacedPage == null ? 0 : replacedPage.sizeBytes());
+        long startOffset = replacedPage == null ? addedSegments.getFirst().startOffset() : replacedPage.startOffset();
+        return page.startOffset() == startOffset
+                && page.endOffset() == addedSegments.getLast().endOffset()
+                && page.sizeBytes() == sizeBytes;
+    }
+
+    private static void requireOpenUpload(PartitionId partitionId, RemoteLog log, OpenUpload upload) {
+        if (!log.openUploads().contains(upload)) {
+            throw createError("%s of partition %s is not open".formatted(upload, partitionId));
+        }
+    }
+
+    private static RequestException createError(String message) {
+        return new RequestException(Errors.INVALID_REQUEST, message);
+    }
+}

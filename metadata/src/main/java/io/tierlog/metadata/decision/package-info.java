@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.metadata.decision;
+
+import org.jspecify.annotations.NullMarked;
