@@ -11,27 +11,25 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.BlobFormat;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serializes metadata: one version byte, the value in Smile (binary JSON), and a CRC32C of both. The names of record
+ * Serializes metadata as Smile (binary JSON) in a versioned, checksummed {@link BlobFormat} envelope. The names of record
  * classes, of their components and of enum constants are part of the format. Only the listed subtypes can be decoded.
  * Every decoder throws {@link IllegalArgumentException} for damaged input or a newer version. Thread-safe.
  */
 public final class MetadataCodec {
-    private static final int FORMAT_VERSION = 1;
-    private static final int CHECKSUM_BYTES = Integer.BYTES;
+    private static final BlobFormat FORMAT = new BlobFormat("Metadata", 0x544C4D44, 1);
     private static final ObjectMapper MAPPER = createMapper();
 
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
@@ -93,32 +91,17 @@ public final class MetadataCodec {
 
     /** Encodes a record, whose components may be metadata records and requests. */
     public static byte[] encodeValue(Object value) {
-        byte[] payload;
         try {
-            payload = MAPPER.writeValueAsBytes(value);
+            return FORMAT.encode(MAPPER.writeValueAsBytes(value));
         } catch (IOException e) {
             throw new IllegalStateException("Cannot encode " + value.getClass(), e);
         }
-        ByteBuffer buffer = ByteBuffer.allocate(1 + payload.length + CHECKSUM_BYTES);
-        buffer.put((byte) FORMAT_VERSION).put(payload);
-        return buffer.putInt(computeChecksum(buffer.array(), buffer.position())).array();
     }
 
     public static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        int checksumIndex = bytes.length - CHECKSUM_BYTES;
-        if (checksumIndex < 1
-                || ByteBuffer.wrap(bytes).getInt(checksumIndex) != computeChecksum(bytes, checksumIndex)) {
-            throw new IllegalArgumentException(
-                    "Cannot decode %s: checksum mismatch in %d bytes".formatted(type.getSimpleName(), bytes.length));
-        }
-        int version = Byte.toUnsignedInt(bytes[0]);
-        if (version != FORMAT_VERSION) {
-            throw new IllegalArgumentException(
-                    "Cannot decode %s: metadata format version %d is not supported; this release reads version %d"
-                            .formatted(type.getSimpleName(), version, FORMAT_VERSION));
-        }
         try {
-            T value = MAPPER.readValue(bytes, 1, checksumIndex - 1, type);
+            T value =
+                    MAPPER.readValue(FORMAT.decode(bytes, type.getSimpleName()).payload(), type);
             if (value == null) {
                 throw new IOException("the value is null");
             }
@@ -127,12 +110,6 @@ public final class MetadataCodec {
             throw new IllegalArgumentException(
                     "Cannot decode %s: %s".formatted(type.getSimpleName(), e.getMessage()), e);
         }
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 
     private static ObjectMapper createMapper() {

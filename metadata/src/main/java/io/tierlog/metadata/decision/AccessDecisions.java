@@ -99,7 +99,7 @@ final class AccessDecisions {
         });
         AccessControl access = entry.getImage().accessControl();
         SortedMap<String, Double> quotas =
-                new TreeMap<>(access.quotas().getOrDefault(entity, Collections.emptySortedMap()));
+                new TreeMap<>(access.quotas().getOrDefault(entity, Collections.emptyNavigableMap()));
         request.removedQuotas().forEach(quotas::remove);
         quotas.putAll(request.changedQuotas());
         requireCapacity(
