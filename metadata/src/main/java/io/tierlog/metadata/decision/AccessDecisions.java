@@ -10,9 +10,9 @@ import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
 import io.tierlog.metadata.rpc.ControllerRequest.AlterQuotas;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.acl.AclOperation;
@@ -98,8 +98,8 @@ final class AccessDecisions {
             }
         });
         AccessControl access = entry.getImage().accessControl();
-        SortedMap<String, Double> quotas =
-                new TreeMap<>(access.quotas().getOrDefault(entity, Collections.emptyNavigableMap()));
+        NavigableMap<String, Double> quotas = new TreeMap<>();
+        Optional.ofNullable(access.quotas().get(entity)).ifPresent(quotas::putAll);
         request.removedQuotas().forEach(quotas::remove);
         quotas.putAll(request.changedQuotas());
         requireCapacity(
