@@ -64,7 +64,7 @@ final class RecoveryDecisions {
         if (!runningReplicas.isEmpty()) {
             throw new RequestException(
                     Errors.ELECTION_NOT_NEEDED,
-                    ("Recovery of partition %s would discard the records that the running brokers %s hold. It resumes when brokers %s have reported their logs; start a broker whose disk is lost with an empty data directory")
+                    "Recovery of partition %s would discard the records that the running brokers %s hold. It resumes when brokers %s have reported their logs; start a broker whose disk is lost with an empty data directory"
                             .formatted(partitionId, runningReplicas, state.eligibleReplicas()));
         }
         if (entry.filterActiveBrokers(state.replicas()).isEmpty()) {

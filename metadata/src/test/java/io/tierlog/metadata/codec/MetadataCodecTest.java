@@ -1,0 +1,39 @@
+package io.tierlog.metadata.codec;
+
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.metadata.MetadataRecord;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class MetadataCodecTest {
+    private final byte[] entry =
+            MetadataCodec.encodeEntry(List.of(new MetadataRecord.ClusterFormatted(new UUID(1, 2), 3)));
+
+    @Test
+    void refusesEveryChangedByte() {
+        for (int index = 0; index < entry.length; index++) {
+            byte[] damaged = entry.clone();
+            damaged[index] ^= 1;
+            assertThatIllegalArgumentException().isThrownBy(() -> MetadataCodec.decodeEntry(damaged));
+        }
+    }
+
+    @Test
+    void refusesANewerVersion() {
+        byte[] newer = new BlobFormat("Metadata", ByteBuffer.wrap(entry).getInt(), 2).encode(new byte[0]);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> MetadataCodec.decodeEntry(newer))
+                .withCauseInstanceOf(NewerVersionException.class);
+    }
+
+    @Test
+    void refusesAValueOfAnotherType() {
+        assertThatIllegalArgumentException().isThrownBy(() -> MetadataCodec.decodeRequest(entry));
+        assertThatIllegalArgumentException().isThrownBy(() -> MetadataCodec.decodeSnapshot(entry));
+    }
+}

@@ -1,0 +1,105 @@
+package io.tierlog.metadata.decision;
+
+import static io.tierlog.metadata.decision.TestCluster.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.BrokerRegistration.Status;
+import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.metadata.SettingDescription;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest.AlterTopicSettings;
+import io.tierlog.metadata.rpc.ControllerRequest.CreatePartitions;
+import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
+import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
+import io.tierlog.metadata.rpc.ControllerRequest.DeleteTopic;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class TopicTest {
+    private final TestCluster cluster = new TestCluster(3);
+
+    @Test
+    void refusesInvalidTopics() {
+        cluster.createTopic("events", 1, 3);
+        assertRefused(Errors.TOPIC_ALREADY_EXISTS, () -> cluster.createTopic("events", 1, 3));
+        for (String name : List.of("", "..", "a/b", "x".repeat(250))) {
+            assertRefused(Errors.INVALID_TOPIC_EXCEPTION, () -> cluster.createTopic(name, 1, 3));
+        }
+        assertRefused(Errors.INVALID_PARTITIONS, () -> cluster.createTopic("other", 0, 3));
+        assertRefused(Errors.INVALID_REPLICATION_FACTOR, () -> cluster.createTopic("other", 1, 4));
+        assertRefused(Errors.POLICY_VIOLATION, () -> cluster.createTopic("other", Integer.MAX_VALUE, 3));
+        assertRefused(Errors.INVALID_REPLICA_ASSIGNMENT, () -> cluster.createPartition(1, 1));
+        assertRefused(Errors.INVALID_REPLICA_ASSIGNMENT, () -> cluster.createPartition(1, 9));
+        assertThat(cluster.image.topics()).hasSize(1);
+    }
+
+    @Test
+    void validatesWithoutCreating() {
+        CreatedTopic topic = cluster.sendRequest(new CreateTopic("events", -1, -1, List.of(), new TreeMap<>(), true));
+        assertThat(topic.replicationFactor()).isEqualTo(3);
+        assertThat(cluster.image.topics()).isEmpty();
+    }
+
+    @Test
+    void createsPartitionsWhileABrokerIsFenced() {
+        cluster.setStatus(Status.FENCED, 1);
+        UUID topicId = cluster.createTopic("events", 2, 3).topicId();
+        cluster.sendRequest(new CreatePartitions(topicId, 6, List.of(), false));
+        assertRefused(
+                Errors.INVALID_PARTITIONS,
+                () -> cluster.sendRequest(new CreatePartitions(topicId, 6, List.of(), false)));
+        assertThat(cluster.image.getTopic(topicId).partitions()).hasSize(6).allSatisfy(partition -> {
+            assertThat(partition.state().replicas()).hasSize(3);
+            assertThat(partition.state().isr()).containsExactlyInAnyOrder(2, 3);
+        });
+    }
+
+    @Test
+    void limitsTheDefaultMinimumToTheReplicationFactor() {
+        Topic topic = cluster.createTopic("events", 1, 1);
+        assertThat(topic.partitions().getFirst().state().minIsrSize()).isEqualTo(1);
+        assertThat(topic.describeSettings())
+                .filteredOn(setting -> setting.name().equals("min.insync.replicas"))
+                .extracting(SettingDescription::value, SettingDescription::explicit)
+                .containsExactly(tuple("1", false));
+    }
+
+    @Test
+    void mergesAndReplacesSettings() {
+        PartitionId partition = cluster.createPartition(1);
+        cluster.changeSetting(partition, "retention.ms", "1000");
+        cluster.changeSetting(partition, "segment.ms", "10");
+        assertRefused(Errors.INVALID_CONFIG, () -> cluster.changeSetting(partition, "local.retention.ms", "1001"));
+        cluster.sendRequest(
+                new AlterTopicSettings(partition.topicId(), new TreeMap<>(), List.of("segment.ms"), false, false));
+        assertThat(cluster.image.getTopic(partition.topicId()).config().explicitSettings())
+                .containsOnlyKeys("retention.ms");
+        cluster.sendRequest(new AlterTopicSettings(partition.topicId(), new TreeMap<>(), List.of(), true, false));
+        assertThat(cluster.image.getTopic(partition.topicId()).config().explicitSettings())
+                .isEmpty();
+    }
+
+    @Test
+    void protectsTheOffsetsTopic() {
+        UUID topicId = cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 4, 3).topicId();
+        assertRefused(Errors.INVALID_TOPIC_EXCEPTION, () -> cluster.sendRequest(new DeleteTopic(topicId)));
+        assertRefused(
+                Errors.INVALID_TOPIC_EXCEPTION,
+                () -> cluster.sendRequest(new CreatePartitions(topicId, 8, List.of(), false)));
+    }
+
+    @Test
+    void keepsTheLargestEntriesBelowFourMegabytes() {
+        TestCluster largeCluster = new TestCluster(4);
+        largeCluster.createTopic("events", MetadataLimits.MAX_PARTITION_COUNT, 4);
+        assertThat(largeCluster.lastEntrySizeBytes).isLessThan(4_000_000);
+        largeCluster.setStatus(Status.FENCED, 1);
+        assertThat(largeCluster.lastEntrySizeBytes).isLessThan(4_000_000);
+        assertRefused(Errors.POLICY_VIOLATION, () -> largeCluster.createTopic("other", 1, 1));
+    }
+}
