@@ -13,9 +13,9 @@ import java.util.TreeMap;
 
 /** Reads the unparsed settings of a properties file and of environment variables. */
 final class ConfigSources {
-    /** Variables of the launch script and the tests, and those that Kubernetes defines for a service named tierlog. */
+    /** Variables of the launch script and the tests, and those that Kubernetes defines for a service named tierlog (one more has a value that starts with {@code tcp://}). */
     private static final String RESERVED_VARIABLES =
-            "TIERLOG_(HOME|(JAVA|LOG|TEST)_.*|(.*_)?(SERVICE_(HOST|PORT.*)|PORT(_\\d+_.*)?))";
+            "TIERLOG_(HOME|(JAVA|LOG|TEST)_.*|(.*_)?(SERVICE_(HOST|PORT.*)|PORT_\\d+_.*))";
 
     private ConfigSources() {}
 
@@ -43,7 +43,9 @@ final class ConfigSources {
             String key = keysByVariable.get(name);
             if (key != null) {
                 values.put(key, value);
-            } else if (name.startsWith(Setting.ENVIRONMENT_PREFIX) && !name.matches(RESERVED_VARIABLES)) {
+            } else if (name.startsWith(Setting.ENVIRONMENT_PREFIX)
+                    && !name.matches(RESERVED_VARIABLES)
+                    && !value.startsWith("tcp://")) {
                 throw createUnknownSettingException(name, value, keysByVariable.keySet());
             }
         });

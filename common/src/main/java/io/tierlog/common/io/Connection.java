@@ -10,6 +10,6 @@ public interface Connection {
     /** Sends one frame without delay and releases {@code frame}. On a closed connection the frame is dropped. */
     void send(ByteBuf frame);
 
-    /** Closes the connection. Its handler receives no further call. */
+    /** Closes the connection. Its handler receives no further call. Frames that the socket has not accepted are dropped. */
     void close();
 }

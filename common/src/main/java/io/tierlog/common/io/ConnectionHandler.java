@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 
 /** Receives the events of one {@link Connection} on its event loop. */
 public interface ConnectionHandler {
-    /** Handles one frame, which is valid only during the call unless it is retained. */
+    /** Handles one frame, which is valid only during the call unless it is retained. A retained frame may pin a larger read buffer. */
     void onFrame(ByteBuf frame);
 
     /** Reports, once, that the peer closed the connection or that it failed. */
