@@ -61,7 +61,7 @@ final class BrokerDecisions {
                 || !previous.directoryId().equals(start.directoryId());
         Set<PartitionId> damagedPartitions = new HashSet<>(start.damagedPartitions());
         changePartitions(brokerId, change -> {
-            change.removeBroker(brokerId);
+            change.removeBroker(brokerId, entry.getInputs().hasRecentHeartbeat());
             if (hasLostAllReplicas || damagedPartitions.contains(change.getPartitionId())) {
                 change.removeEligibility(brokerId);
             } else {
@@ -79,7 +79,7 @@ final class BrokerDecisions {
         entry.addRecord(new MetadataRecord.BrokerChanged(broker.withStatus(status)));
         changePartitions(brokerId, change -> {
             if (status != Status.ACTIVE) {
-                change.removeBroker(brokerId);
+                change.removeBroker(brokerId, entry.getInputs().hasRecentHeartbeat());
             }
         });
     }

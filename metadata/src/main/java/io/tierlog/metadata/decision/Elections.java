@@ -131,8 +131,15 @@ final class Elections {
 
     private void electLeader(PartitionChange change) {
         PartitionState state = change.getState();
-        List<Integer> candidates = entry.filterActiveBrokers(
-                state.isr().isEmpty() ? removeIds(state.eligibleReplicas(), state.restartedReplicas()) : state.isr());
+        List<Integer> candidates = state.isr();
+        if (candidates.isEmpty()) {
+            // A silent replica that is still running is elected when its report arrives.
+            candidates =
+                    entry.filterActiveBrokers(removeIds(state.eligibleReplicas(), state.restartedReplicas())).stream()
+                            .filter(brokerId ->
+                                    hasRecentHeartbeat(brokerId) || getCurrentReport(change, brokerId) != null)
+                            .toList();
+        }
         if (!candidates.isEmpty()) {
             change.electLeader(chooseLeader(candidates));
             return;
@@ -148,10 +155,8 @@ final class Elections {
         List<ReportLog> reports = new ArrayList<>();
         PartitionState state = change.getState();
         for (int brokerId : state.replicas()) {
-            ReportLog report = entry.getInputs().logReports().getReport(change.getPartitionId(), brokerId);
-            if (report == null
-                    || report.leaderEpoch() != state.leaderEpoch()
-                    || !entry.isActiveInEpoch(brokerId, report.brokerEpoch())) {
+            ReportLog report = getCurrentReport(change, brokerId);
+            if (report == null) {
                 continue;
             }
             if (lacksCommittedRecords(report.position(), state, change.getRemoteLog())) {
@@ -172,6 +177,16 @@ final class Elections {
                 .thenComparing(isEligible::test)
                 .thenComparingInt(report -> -state.replicas().indexOf(report.brokerId()));
         change.electLeader(Collections.max(reports, ranking).brokerId());
+    }
+
+    /** Returns the broker's report, if the broker is active and the report has the current leader and broker epochs. */
+    private @Nullable ReportLog getCurrentReport(PartitionChange change, int brokerId) {
+        ReportLog report = entry.getInputs().logReports().getReport(change.getPartitionId(), brokerId);
+        return report != null
+                        && report.leaderEpoch() == change.getState().leaderEpoch()
+                        && entry.isActiveInEpoch(brokerId, report.brokerEpoch())
+                ? report
+                : null;
     }
 
     /** Returns whether the metadata proves that a log at {@code position} is rolled back or has never caught up. */

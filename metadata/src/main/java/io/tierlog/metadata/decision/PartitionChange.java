@@ -10,6 +10,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A change of one {@link PartitionState} in progress. It keeps the eligible set consistent with the ISR, and raises each
@@ -82,12 +83,20 @@ final class PartitionChange {
         setEligibleReplicas(removeIds(retainIds(replicas, completeReplicas), isr));
     }
 
-    /** Takes a broker out of the ISR and the leadership. */
-    void removeBroker(int brokerId) {
+    /**
+     * Takes a broker out of the ISR and the leadership. If the minimum would hold only by counting silent members, they
+     * leave in the same change, so that all stay eligible. Otherwise the first broker to return from a power loss would
+     * lose its eligibility to members that may never return.
+     */
+    void removeBroker(int brokerId, IntPredicate hasRecentHeartbeat) {
         if (isr.contains(brokerId)) {
-            setIsr(removeIds(isr, List.of(brokerId)), minIsrSize);
+            List<Integer> otherMembers = removeIds(isr, List.of(brokerId));
+            List<Integer> responsiveMembers =
+                    otherMembers.stream().filter(hasRecentHeartbeat::test).toList();
+            boolean dependsOnSilentMembers = otherMembers.size() >= minIsrSize && responsiveMembers.size() < minIsrSize;
+            setIsr(dependsOnSilentMembers ? responsiveMembers : otherMembers, minIsrSize);
         }
-        if (leaderId == brokerId) {
+        if (readOnly ? leaderId == brokerId : leaderId != NO_LEADER && !isr.contains(leaderId)) {
             setLeader(NO_LEADER, false);
         }
     }

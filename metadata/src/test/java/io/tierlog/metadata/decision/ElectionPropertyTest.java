@@ -82,6 +82,8 @@ class ElectionPropertyTest {
             for (int step = 0; step < STEP_COUNT; step++) {
                 PartitionState before = getState();
                 applyMetadata();
+                cluster.silentBrokers.clear();
+                random.ints(random.nextInt(3), 1, BROKER_COUNT + 1).forEach(cluster.silentBrokers::add);
                 runStep(1 + random.nextInt(BROKER_COUNT));
                 checkState(before, getState());
             }

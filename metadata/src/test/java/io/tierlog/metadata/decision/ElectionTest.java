@@ -21,6 +21,34 @@ class ElectionTest {
     private final PartitionId partition = cluster.createPartition(1, 2, 3);
 
     @Test
+    void survivesAPowerLossAfterWhichOneBrokerNeverReturns() {
+        cluster.silentBrokers.addAll(List.of(2, 3));
+        cluster.restartBrokers(1, 2);
+        assertThat(getState().eligibleReplicas()).containsExactly(1, 2, 3);
+        cluster.reportLog(partition, 1, 0, 80);
+        cluster.reportLog(partition, 2, 0, 90);
+        assertThat(getState().leaderId()).isEqualTo(2);
+    }
+
+    @Test
+    void survivesAPowerLossAfterWhichOnlyTheFirstDiskRemains() {
+        cluster.silentBrokers.addAll(List.of(2, 3));
+        cluster.restartBrokers(1);
+        cluster.eraseBrokers(2, 3);
+        cluster.reportLog(partition, 1, 0, 80);
+        assertThat(getState().hasWritableLeader()).isTrue();
+        assertThat(getState().leaderId()).isEqualTo(1);
+    }
+
+    @Test
+    void electsAFalselySuspectedMemberOnItsReport() {
+        cluster.silentBrokers.addAll(List.of(2, 3));
+        cluster.restartBrokers(1);
+        cluster.reportLog(partition, 3, 0, 80);
+        assertThat(getState().leaderId()).isEqualTo(3);
+    }
+
+    @Test
     void keepsMembersEligibleOnlyBelowTheMinimum() {
         cluster.setStatus(Status.FENCED, 3);
         assertThat(getState().eligibleReplicas()).isEmpty();
