@@ -1,19 +1,138 @@
 package io.tierlog.storage;
 
+import io.tierlog.common.Metrics;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.storage.directory.DataDirectory;
+import io.tierlog.storage.directory.DirectoryMetadata;
+import io.tierlog.storage.log.Checkpoint;
+import io.tierlog.storage.log.ShardContext;
+import io.tierlog.storage.log.ShardLogStore;
+import io.tierlog.storage.log.ShardPaths;
+import io.tierlog.storage.log.ShardRecovery;
+import io.tierlog.storage.segment.SegmentIo;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Opens the data directory of a broker. */
-public final class DiskStorage {
-    private DiskStorage() {}
+/** The data directory of a broker. */
+public final class DiskStorage implements LocalStorage {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskStorage.class);
 
-    /** Recovers the directory, or initializes an empty one. Blocking; called during start-up. */
-    @SuppressWarnings("DoNotCallSuggester")
+    private final DataDirectory directory;
+    private final List<ShardLogStore> stores;
+    private volatile DirectoryMetadata metadata;
+
+    private DiskStorage(DataDirectory directory, DirectoryMetadata metadata, List<ShardLogStore> stores) {
+        this.directory = directory;
+        this.metadata = metadata;
+        this.stores = stores;
+    }
+
+    /**
+     * Recovers the directory, or initializes an empty one. Blocking; called during start-up.
+     *
+     * @throws IOException if the disk fails or the directory has a newer format, but not for damaged data
+     */
     public static LocalStorage open(NodeEnvironment environment, StorageConfig config, List<EventLoop> shardLoops)
             throws IOException {
-        throw new UnsupportedOperationException(
-                "Local storage is not implemented yet: directory=" + config.directory());
+        if (shardLoops.size() != config.shardCount()) {
+            throw new IllegalArgumentException(
+                    "shardCount=%d, but there are %d event loops".formatted(config.shardCount(), shardLoops.size()));
+        }
+        SegmentIo segmentIo = SegmentIo.create(environment, config);
+        List<ShardContext> contexts = IntStream.range(0, config.shardCount())
+                .mapToObj(index -> ShardContext.create(environment, config, segmentIo, shardLoops.get(index), index))
+                .toList();
+        DiskStorage storage = recoverDirectory(new DataDirectory(environment, config), config, contexts);
+        storage.stores.forEach(ShardLogStore::start);
+        Metrics metrics = environment.metrics();
+        metrics.registerGauge("storage_log_bytes", "Bytes of batches in all local logs", storage::getLogBytes);
+        metrics.registerGauge(
+                "storage_overhead_bytes", "Bytes of WAL files and checkpoints", storage::getOverheadBytes);
+        return storage;
+    }
+
+    @Override
+    public UUID getDirectoryId() {
+        return metadata.directoryId();
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return metadata.isDamaged();
+    }
+
+    @Override
+    public synchronized void clearDamage() throws IOException {
+        if (metadata.isDamaged()) {
+            DirectoryMetadata cleared = metadata.withoutDamage();
+            directory.writeMetadata(cleared);
+            metadata = cleared;
+        }
+    }
+
+    @Override
+    public LogStore getLogStore(int shardIndex) {
+        return stores.get(shardIndex);
+    }
+
+    @Override
+    public long getLogBytes() {
+        return stores.stream().mapToLong(ShardLogStore::getLogBytes).sum();
+    }
+
+    @Override
+    public long getOverheadBytes() {
+        return stores.stream().mapToLong(ShardLogStore::getOverheadBytes).sum();
+    }
+
+    /** Intact WALs with the configured layout continue. Any others are replayed, and then replaced by new ones. */
+    private static DiskStorage recoverDirectory(
+            DataDirectory directory, StorageConfig config, List<ShardContext> contexts) throws IOException {
+        DirectoryMetadata metadata = directory.loadMetadata();
+        List<ShardRecovery.Result> results = recoverShards(directory, metadata, contexts);
+        if (hasDamage(results) || !metadata.applyLayout(config).equals(config)) {
+            List<Checkpoint> checkpoints = new ArrayList<>();
+            for (ShardRecovery.Result result : results) {
+                checkpoints.add(result.store().syncAndClose());
+            }
+            metadata = directory.createWals(
+                    metadata.directoryId(), metadata.isDamaged() || hasDamage(results), checkpoints);
+            results = recoverShards(directory, metadata, contexts);
+            if (hasDamage(results)) {
+                throw new IOException("Cannot read the files that were just written to " + config.directory());
+            }
+        }
+        List<ShardLogStore> stores =
+                results.stream().map(ShardRecovery.Result::store).toList();
+        directory.removeUnreferencedFiles(
+                metadata, stores.stream().map(ShardLogStore::createCheckpoint).toList());
+        return new DiskStorage(directory, metadata, stores);
+    }
+
+    private static List<ShardRecovery.Result> recoverShards(
+            DataDirectory directory, DirectoryMetadata metadata, List<ShardContext> contexts) throws IOException {
+        List<ShardRecovery.Result> results = new ArrayList<>();
+        for (int shardIndex = 0; shardIndex < metadata.shardCount(); shardIndex++) {
+            // A shard of an old layout is never started, so it may borrow any context.
+            ShardContext context = contexts.get(shardIndex % contexts.size());
+            ShardPaths paths = directory.getShardPaths(metadata, shardIndex);
+            ShardRecovery.Result result =
+                    ShardRecovery.recoverShard(context.withConfig(metadata.applyLayout(context.config())), paths);
+            if (result.damage() != null) {
+                LOGGER.error("Synced writes may be missing, because in {} {}", paths.walDirectory(), result.damage());
+            }
+            results.add(result);
+        }
+        return results;
+    }
+
+    private static boolean hasDamage(List<ShardRecovery.Result> results) {
+        return results.stream().anyMatch(result -> result.damage() != null);
     }
 }

@@ -14,7 +14,7 @@ public interface LogStore {
 
     /**
      * Returns whether batches of {@code sizeBytes} in all fit into the tail cache and the WAL now. An append requires it;
-     * the other changes of a log do not.
+     * the other changes of a log do not. {@code sizeBytes} is at most twice {@link StorageConfig#getMaxAppendBytes}.
      */
     boolean hasAppendCapacity(int sizeBytes);
 

@@ -81,8 +81,9 @@ public interface ReplicaLog {
     /**
      * Removes the markers above {@code position.epoch()} and the batches from {@code position.endOffset()} on, and rolls
      * producer state back. The offset is a batch boundary at or above the high watermark. A segment that is cut becomes
-     * the open one. The future completes when the truncation is durable. If a damaged file prevents it, the log is cut
-     * at an earlier segment boundary instead.
+     * the open one, and so does a closed one that ends at {@code position} in its epoch. The future completes when the
+     * truncation is durable; unlike other changes, it may become visible only shortly before that. If a damaged file
+     * prevents it, the log is cut at the start of that segment instead, which may lower the high watermark.
      */
     CompletableFuture<Void> truncate(LogPosition position);
 
@@ -124,7 +125,10 @@ public interface ReplicaLog {
      */
     CompletableFuture<SegmentReader> openSegment(LocalSegment segment, long minEndOffset);
 
-    /** Returns the producer state at {@code offset}: the start offset or the end offset of a closed segment. */
+    /**
+     * Returns the producer state at {@code offset}, a batch boundary from the start offset to the end offset. It omits
+     * batches that can no longer be retried, so its bytes depend on the time of the call.
+     */
     CompletableFuture<byte[]> readProducerSnapshot(long offset);
 
     /** Deletes the closed segments that end at or below {@code offset}, which the caller has seen committed remotely. */

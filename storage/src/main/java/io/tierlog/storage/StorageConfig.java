@@ -58,12 +58,12 @@ public record StorageConfig(
                 32 * MIB,
                 Math.max(256L * MIB, 1024L * MIB / shardCount),
                 2 * MIB,
-                64 * KIB,
+                128 * KIB,
                 Math.max(64, 2048 / shardCount),
                 Duration.ofSeconds(5),
                 Duration.ofSeconds(60),
                 producerExpiration,
-                1_000_000);
+                250_000);
     }
 
     /** Returns tiny sizes, with which a simulation reaches every limit after a few small batches. */
@@ -80,7 +80,7 @@ public record StorageConfig(
                 Duration.ofSeconds(2),
                 Duration.ofSeconds(10),
                 producerExpiration,
-                1_000_000);
+                250_000);
     }
 
     /**
@@ -89,6 +89,11 @@ public record StorageConfig(
      */
     public int getMaxAppendBytes() {
         return tailCacheBytes / 4;
+    }
+
+    /** Returns the amount of one log's unflushed batches at which they are written to the segment file at once. */
+    public long getFlushBytes() {
+        return 2L * ioBufferBytes;
     }
 
     /** Returns the amount of WAL since the last completed checkpoint at which appends wait. */

@@ -68,6 +68,12 @@ public final class BatchValidator {
             throw createInvalidRecord("Expected exactly one record batch, but %d bytes follow the first one"
                     .formatted(readableBytes - sizeBytes));
         }
+        if (sizeBytes > RecordBatches.MAX_BATCH_BYTES) {
+            throw new RequestException(
+                    Errors.MESSAGE_TOO_LARGE,
+                    "The batch has sizeBytes=%d, above the broker's limit of %d"
+                            .formatted(sizeBytes, RecordBatches.MAX_BATCH_BYTES));
+        }
         if (sizeBytes > maxMessageBytes) {
             throw new RequestException(
                     Errors.MESSAGE_TOO_LARGE,

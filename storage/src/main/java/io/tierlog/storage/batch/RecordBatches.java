@@ -13,6 +13,9 @@ public final class RecordBatches {
     /** The size of a batch without its records. */
     public static final int HEADER_BYTES = 61;
 
+    /** The largest batch that is stored, whatever a topic's {@code max.message.bytes} allows. */
+    public static final int MAX_BATCH_BYTES = 16 * 1024 * 1024;
+
     /** The size of the leading fields that {@link #getSizeBytes} needs. */
     public static final int SIZE_PREFIX_BYTES = 12;
 
@@ -197,7 +200,7 @@ public final class RecordBatches {
     }
 
     /** A bijection in which every input bit affects the low and the high half. */
-    private static long mixBits(long value) {
+    public static long mixBits(long value) {
         long product = value * 0x9E3779B97F4A7C15L;
         return product ^ (product >>> 29);
     }

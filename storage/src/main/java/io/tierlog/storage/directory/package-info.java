@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.storage.directory;
+
+import org.jspecify.annotations.NullMarked;

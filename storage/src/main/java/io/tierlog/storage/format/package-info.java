@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.storage.format;
+
+import org.jspecify.annotations.NullMarked;

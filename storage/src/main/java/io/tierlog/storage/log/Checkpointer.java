@@ -1,0 +1,130 @@
+package io.tierlog.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.Timer;
+import io.tierlog.storage.segment.SegmentFileWriter;
+import io.tierlog.storage.wal.WalFiles;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one checkpoint at a time: it copies the state at a frame boundary, flushes every log, syncs the changed files,
+ * replaces the checkpoint file, and only then reuses WAL files. Owned by the shard's event loop.
+ */
+final class Checkpointer {
+    private final ShardContext context;
+    private final ShardLogStore store;
+    private final Path walDirectory;
+    private final WalFiles walFiles;
+    private final LongAdder checkpointCount;
+    private final List<CompletableFuture<Void>> requests = new ArrayList<>();
+    private long durablePosition;
+    private boolean isRunning;
+    private boolean isDue;
+    private @Nullable Timer timer;
+    private volatile int fileBytes;
+
+    Checkpointer(ShardContext context, ShardLogStore store, Path walDirectory, WalFiles walFiles, long position) {
+        this.context = context;
+        this.store = store;
+        this.walDirectory = walDirectory;
+        this.walFiles = walFiles;
+        this.durablePosition = position;
+        checkpointCount = context.environment().metrics().createCounter("checkpoints_total", "Completed checkpoints");
+    }
+
+    /** Returns the position from which a start-up would replay the WAL. */
+    long getDurablePosition() {
+        return durablePosition;
+    }
+
+    /** Thread-safe. */
+    long getFileBytes() {
+        return fileBytes;
+    }
+
+    CompletableFuture<Void> requestCheckpoint() {
+        CompletableFuture<Void> request = new CompletableFuture<>();
+        requests.add(request);
+        isDue = true;
+        startIfDue();
+        return request;
+    }
+
+    /** Called whenever the WAL may be sealed. */
+    void startIfDue() {
+        long walBytes = store.wal.getEndPosition() - durablePosition;
+        if (isRunning) {
+            return;
+        }
+        if ((isDue || walBytes >= context.config().checkpointBytes()) && store.wal.isSealed()) {
+            startCheckpoint();
+        } else if (walBytes > 0) {
+            scheduleTimer();
+        }
+    }
+
+    private void scheduleTimer() {
+        if (timer == null) {
+            timer = context.loop().schedule(context.config().checkpointInterval(), () -> {
+                timer = null;
+                isDue = true;
+                startIfDue();
+            });
+        }
+    }
+
+    private void startCheckpoint() {
+        isRunning = true;
+        isDue = false;
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+        List<CompletableFuture<Void>> servedRequests = List.copyOf(requests);
+        requests.clear();
+        long position = store.wal.getEndPosition();
+        ByteBuf payload = store.createCheckpoint().encodePayload(fileBytes + fileBytes / 4);
+        fileBytes = payload.readableBytes();
+        store.flusher.flushAllLogs();
+        store.runWhenSealedRecordsAreDurable(() -> syncAndWrite(position, payload, servedRequests));
+    }
+
+    private void syncAndWrite(long position, ByteBuf payload, List<CompletableFuture<Void>> servedRequests) {
+        Disk disk = context.environment().disk();
+        AtomicBoolean hasExcessWalFiles = new AtomicBoolean();
+        store.flusher.runInOrder(
+                () -> {
+                    SegmentFileWriter.UnsyncedPaths paths =
+                            store.flusher.getWriter().takeUnsyncedPaths();
+                    context.runOrStop(
+                            context.checkpointWorker(),
+                            () -> {
+                                paths.syncAll(disk);
+                                Checkpoint.writeFile(disk, walDirectory, payload);
+                                hasExcessWalFiles.set(walFiles.recycleFiles(position));
+                            },
+                            () -> completeCheckpoint(position, hasExcessWalFiles.get(), servedRequests));
+                },
+                () -> {});
+    }
+
+    private void completeCheckpoint(
+            long position, boolean hasExcessWalFiles, List<CompletableFuture<Void>> servedRequests) {
+        durablePosition = position;
+        isRunning = false;
+        checkpointCount.increment();
+        if (hasExcessWalFiles) {
+            scheduleTimer();
+        }
+        startIfDue();
+        store.handleFreedSpace();
+        servedRequests.forEach(request -> request.complete(null));
+    }
+}

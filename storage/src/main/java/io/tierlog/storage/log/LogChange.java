@@ -1,0 +1,77 @@
+package io.tierlog.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.storage.producer.ProducerTable;
+import io.tierlog.storage.segment.SegmentSummary;
+import org.jspecify.annotations.Nullable;
+
+/** A change of a log other than a batch. It holds all that replay needs, so that replay reads no segment file. */
+sealed interface LogChange {
+    record Create(PartitionId partitionId) implements LogChange {}
+
+    record Marker(int epoch) implements LogChange {}
+
+    record CloseSegment() implements LogChange {}
+
+    /** See {@link LogState#truncateTo}. */
+    record Truncate(LogPosition position, @Nullable SegmentSummary reopened) implements LogChange {}
+
+    record Reset(LogPosition position, ProducerTable producers) implements LogChange {}
+
+    record DeleteSegments(long offset) implements LogChange {}
+
+    record Delete() implements LogChange {}
+
+    /** Returns the WAL form: the log id, a type byte and the fields. */
+    static byte[] encodeChange(int logId, LogChange change) {
+        ByteBuf output = Unpooled.buffer(32).writeInt(logId);
+        switch (change) {
+            case Create(PartitionId partitionId) -> LogState.writePartitionId(output.writeByte(1), partitionId);
+            case Marker(int epoch) -> output.writeByte(2).writeInt(epoch);
+            case CloseSegment() -> output.writeByte(3);
+            case Truncate truncate -> {
+                writePosition(output.writeByte(4), truncate.position());
+                SegmentSummary reopened = truncate.reopened();
+                output.writeBoolean(reopened != null);
+                if (reopened != null) {
+                    reopened.writeTo(output);
+                }
+            }
+            case Reset(LogPosition position, ProducerTable producers) -> {
+                writePosition(output.writeByte(5), position);
+                producers.writeTo(output, Long.MAX_VALUE, position.endOffset());
+            }
+            case DeleteSegments(long offset) -> output.writeByte(6).writeLong(offset);
+            case Delete() -> output.writeByte(7);
+        }
+        return ByteBufUtil.getBytes(output);
+    }
+
+    /** Reads what follows the log id. */
+    static LogChange readFrom(ByteBuf input) throws CorruptDataException {
+        byte type = input.readByte();
+        return switch (type) {
+            case 1 -> new Create(LogState.readPartitionId(input));
+            case 2 -> new Marker(input.readInt());
+            case 3 -> new CloseSegment();
+            case 4 -> new Truncate(readPosition(input), input.readBoolean() ? SegmentSummary.readFrom(input) : null);
+            case 5 -> new Reset(readPosition(input), ProducerTable.readFrom(input));
+            case 6 -> new DeleteSegments(input.readLong());
+            case 7 -> new Delete();
+            default -> throw new CorruptDataException("A log change has an unknown type=" + type);
+        };
+    }
+
+    private static void writePosition(ByteBuf output, LogPosition position) {
+        output.writeInt(position.epoch()).writeLong(position.endOffset());
+    }
+
+    private static LogPosition readPosition(ByteBuf input) {
+        return new LogPosition(input.readInt(), input.readLong());
+    }
+}

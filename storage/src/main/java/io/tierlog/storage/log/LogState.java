@@ -1,0 +1,209 @@
+package io.tierlog.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.storage.format.Decoder;
+import io.tierlog.storage.producer.ProducerTable;
+import io.tierlog.storage.segment.SegmentFile;
+import io.tierlog.storage.segment.SegmentSummary;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Everything about one log that a checkpoint stores. It performs no I/O. */
+public final class LogState {
+    final PartitionId partitionId;
+    final Path directory;
+    final List<Segment> segments = new ArrayList<>();
+    List<EpochStart> epochs = List.of();
+    ProducerTable producers = new ProducerTable();
+    int lastEpoch = LogPosition.NO_EPOCH;
+    long endOffset;
+    long highWatermark;
+    long sizeBytes;
+
+    LogState(PartitionId partitionId, Path logsDirectory) {
+        this.partitionId = partitionId;
+        this.directory = logsDirectory.resolve(partitionId.toString());
+    }
+
+    static LogState readFrom(ByteBuf input, Path logsDirectory) throws CorruptDataException {
+        LogState state = new LogState(readPartitionId(input), logsDirectory);
+        state.endOffset = input.readLong();
+        state.highWatermark = input.readLong();
+        List<EpochStart> epochs = new ArrayList<>();
+        for (int count = Decoder.readCount(input, "epochCount", Long.BYTES); count > 0; count--) {
+            epochs.add(new EpochStart(input.readInt(), input.readLong()));
+        }
+        state.setEpochs(epochs);
+        for (int count = Decoder.readCount(input, "segmentCount", Long.BYTES); count > 0; count--) {
+            long fileId = input.readLong();
+            boolean isClosed = input.readBoolean();
+            state.addSegment(fileId, SegmentSummary.readFrom(input), isClosed);
+        }
+        state.producers = ProducerTable.readFrom(input);
+        return state;
+    }
+
+    static PartitionId readPartitionId(ByteBuf input) {
+        return new PartitionId(new UUID(input.readLong(), input.readLong()), input.readInt());
+    }
+
+    static void writePartitionId(ByteBuf output, PartitionId partitionId) {
+        output.writeLong(partitionId.topicId().getMostSignificantBits());
+        output.writeLong(partitionId.topicId().getLeastSignificantBits()).writeInt(partitionId.index());
+    }
+
+    public PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    public List<String> getFileNames() {
+        return segments.stream().map(segment -> segment.file.getName()).toList();
+    }
+
+    void writeTo(ByteBuf output) {
+        writePartitionId(output, partitionId);
+        output.writeLong(endOffset).writeLong(highWatermark).writeInt(epochs.size());
+        for (EpochStart epoch : epochs) {
+            output.writeInt(epoch.epoch()).writeLong(epoch.startOffset());
+        }
+        output.writeInt(segments.size());
+        for (Segment segment : segments) {
+            segment.summary.writeTo(output.writeLong(segment.file.getFileId()).writeBoolean(segment.isClosed));
+        }
+        producers.writeTo(output, endOffset, highWatermark);
+    }
+
+    long getStartOffset() {
+        return segments.isEmpty() ? endOffset : segments.getFirst().getStartOffset();
+    }
+
+    @Nullable
+    Segment getOpenSegment() {
+        return segments.isEmpty() || segments.getLast().isClosed ? null : segments.getLast();
+    }
+
+    @Nullable
+    Segment findSegment(long offset) {
+        if (offset >= endOffset || segments.isEmpty()) {
+            return null;
+        }
+        int high = segments.size() - 1;
+        if (segments.get(high).getStartOffset() <= offset) {
+            return segments.get(high);
+        }
+        int low = -1;
+        while (low + 1 < high) {
+            int middle = (low + high) >>> 1;
+            if (segments.get(middle).getStartOffset() <= offset) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low < 0 ? null : segments.get(low);
+    }
+
+    Segment addSegment(long fileId, SegmentSummary summary, boolean isClosed) {
+        Segment segment = new Segment(new SegmentFile(directory, summary.getStartOffset(), fileId), summary, isClosed);
+        segments.add(segment);
+        sizeBytes += summary.getSizeBytes();
+        return segment;
+    }
+
+    void addMarker(int epoch) {
+        setEpochs(Stream.concat(epochs.stream(), Stream.of(new EpochStart(epoch, endOffset)))
+                .toList());
+    }
+
+    /** Returns the markers that remain after a truncation to {@code position}. */
+    List<EpochStart> getEpochsUpTo(LogPosition position) {
+        return epochs.stream()
+                .filter(marker -> marker.epoch() <= position.epoch() && marker.startOffset() <= position.endOffset())
+                .toList();
+    }
+
+    /**
+     * Cuts the log and returns the removed segments.
+     *
+     * @param reopened what remains of the last segment, which becomes open; null if that segment does not change
+     */
+    List<Segment> truncateTo(LogPosition position, @Nullable SegmentSummary reopened) {
+        int retainedCount = segments.size();
+        while (retainedCount > 0 && segments.get(retainedCount - 1).getStartOffset() >= position.endOffset()) {
+            retainedCount--;
+        }
+        List<Segment> removed = removeSegments(retainedCount, segments.size());
+        if (reopened != null) {
+            Segment last = segments.getLast();
+            last.file.invalidateReaders();
+            sizeBytes += reopened.getSizeBytes() - last.getSizeBytes();
+            last.summary = reopened;
+            last.submitted = reopened.createView();
+            last.isClosed = false;
+        }
+        setEpochs(getEpochsUpTo(position));
+        endOffset = position.endOffset();
+        highWatermark = Math.min(highWatermark, endOffset);
+        producers.truncateAt(endOffset);
+        return removed;
+    }
+
+    /** Restarts the log and returns the removed segments. */
+    List<Segment> resetTo(LogPosition position, ProducerTable newProducers) {
+        endOffset = position.endOffset();
+        highWatermark = endOffset;
+        producers = newProducers;
+        setEpochs(
+                position.epoch() == LogPosition.NO_EPOCH
+                        ? List.of()
+                        : List.of(new EpochStart(position.epoch(), endOffset)));
+        return removeSegments(0, segments.size());
+    }
+
+    int countClosedSegmentsBelow(long offset) {
+        int count = 0;
+        while (count < segments.size()
+                && segments.get(count).isClosed
+                && segments.get(count).getEndOffset() <= offset) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Removes and returns the closed segments that end at or below {@code offset}. */
+    List<Segment> removeSegmentsBelow(long offset) {
+        List<Segment> removed = removeSegments(0, countClosedSegmentsBelow(offset));
+        long startOffset = getStartOffset();
+        highWatermark = Math.max(highWatermark, startOffset);
+        int firstIndex = 0;
+        while (firstIndex + 1 < epochs.size() && epochs.get(firstIndex + 1).startOffset() < startOffset) {
+            firstIndex++;
+        }
+        setEpochs(epochs.subList(firstIndex, epochs.size()));
+        return removed;
+    }
+
+    private List<Segment> removeSegments(int startIndex, int endIndex) {
+        List<Segment> range = segments.subList(startIndex, endIndex);
+        List<Segment> removed = List.copyOf(range);
+        range.clear();
+        for (Segment segment : removed) {
+            sizeBytes -= segment.getSizeBytes();
+            segment.file.invalidateReaders();
+        }
+        return removed;
+    }
+
+    private void setEpochs(List<EpochStart> newEpochs) {
+        epochs = List.copyOf(newEpochs);
+        lastEpoch = epochs.isEmpty() ? LogPosition.NO_EPOCH : epochs.getLast().epoch();
+    }
+}

@@ -1,0 +1,61 @@
+package io.tierlog.storage.log;
+
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
+import io.tierlog.storage.StorageConfig;
+import io.tierlog.storage.segment.SegmentIo;
+import java.io.IOException;
+
+/**
+ * The fixed collaborators of one shard's storage.
+ *
+ * @param walWorker one thread for synced WAL writes
+ * @param segmentWorker one thread for all changes of segment files, which so happen in submission order
+ * @param checkpointWorker one thread for the slow syncs of checkpoints and repairs
+ */
+public record ShardContext(
+        NodeEnvironment environment,
+        StorageConfig config,
+        SegmentIo segmentIo,
+        EventLoop loop,
+        Worker walWorker,
+        Worker segmentWorker,
+        Worker checkpointWorker) {
+    /** Creates the worker threads. */
+    public static ShardContext create(
+            NodeEnvironment environment, StorageConfig config, SegmentIo segmentIo, EventLoop loop, int shardIndex) {
+        Threads threads = environment.threads();
+        return new ShardContext(
+                environment,
+                config,
+                segmentIo,
+                loop,
+                threads.createWorker("wal-" + shardIndex, 1, Threads.Priority.LIVE),
+                threads.createWorker("segment-" + shardIndex, 1, Threads.Priority.BACKGROUND),
+                threads.createWorker("checkpoint-" + shardIndex, 1, Threads.Priority.BACKGROUND));
+    }
+
+    public ShardContext withConfig(StorageConfig newConfig) {
+        return new ShardContext(environment, newConfig, segmentIo, loop, walWorker, segmentWorker, checkpointWorker);
+    }
+
+    /** A blocking write. */
+    interface DiskTask {
+        void run() throws IOException;
+    }
+
+    /** Runs {@code task} on {@code worker}, and then {@code onCompletion} on the event loop. A failure stops the node. */
+    void runOrStop(Worker worker, DiskTask task, Runnable onCompletion) {
+        worker.execute(() -> {
+            try {
+                task.run();
+            } catch (IOException e) {
+                environment.fatalErrorHandler().accept(new IOException("A write failed in " + config.directory(), e));
+                return;
+            }
+            loop.execute(onCompletion);
+        });
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.storage.log;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.storage.producer;
+
+import org.jspecify.annotations.NullMarked;

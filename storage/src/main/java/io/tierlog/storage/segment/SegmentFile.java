@@ -1,0 +1,58 @@
+package io.tierlog.storage.segment;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity of one segment's file, shared by the event loop, the writing thread and readers. The file holds the
+ * batches as clients receive them and, once the segment is closed, a footer with its {@link SegmentSummary}.
+ */
+public final class SegmentFile {
+    /** The start of a batch in the file. */
+    record Cursor(long offset, long position, int generation) {}
+
+    private final Path directory;
+    private final long startOffset;
+    private final long fileId;
+    private final AtomicInteger generation = new AtomicInteger();
+
+    /** Where the last read ended, which spares a sequential reader the index. */
+    volatile @Nullable Cursor lastCursor;
+
+    /** Whether this process has scheduled the sync of the file's directory entry. Owned by the writing thread. */
+    boolean isEntrySynced;
+
+    /** @param fileId distinguishes the file from those of removed segments with the same {@code startOffset} */
+    public SegmentFile(Path directory, long startOffset, long fileId) {
+        this.directory = directory;
+        this.startOffset = startOffset;
+        this.fileId = fileId;
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public long getFileId() {
+        return fileId;
+    }
+
+    public String getName() {
+        String offsetDigits = Long.toString(startOffset);
+        return "0".repeat(20 - offsetDigits.length()) + offsetDigits + "-" + fileId + ".log";
+    }
+
+    public Path getPath() {
+        return directory.resolve(getName());
+    }
+
+    public int getGeneration() {
+        return generation.get();
+    }
+
+    /** Makes existing readers fail. Called before the file is deleted or overwritten, and after it is replaced. */
+    public void invalidateReaders() {
+        generation.incrementAndGet();
+    }
+}

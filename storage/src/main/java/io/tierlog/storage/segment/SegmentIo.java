@@ -1,0 +1,52 @@
+package io.tierlog.storage.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.DiskFile;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What the readers and repairs of one data directory share. Thread-safe. */
+public record SegmentIo(
+        Disk disk, ByteBufAllocator allocator, AlignedBufferPool buffers, int indexIntervalBytes, LongAdder readBytes) {
+    public static SegmentIo create(NodeEnvironment environment, StorageConfig config) {
+        return new SegmentIo(
+                environment.disk(),
+                environment.allocator(),
+                new AlignedBufferPool(environment.disk(), config.ioBufferBytes()),
+                config.indexIntervalBytes(),
+                environment.metrics().createCounter("segment_read_bytes_total", "Bytes read from local segment files"));
+    }
+
+    /** Reads exactly {@code length} bytes, bypassing the page cache. The caller releases them. */
+    ByteBuf readRange(DiskFile file, long startPosition, int length) throws IOException {
+        ByteBuf result = allocator.buffer(length, length);
+        ByteBuffer staging = buffers.acquireBuffer();
+        try {
+            while (result.isWritable()) {
+                readBlocks(file, startPosition + result.writerIndex(), result, staging);
+            }
+            return result.retain();
+        } finally {
+            buffers.releaseBuffer(staging);
+            result.release();
+        }
+    }
+
+    private void readBlocks(DiskFile file, long position, ByteBuf result, ByteBuffer staging) throws IOException {
+        int skippedBytes = (int) (position % Disk.BLOCK_SIZE);
+        int endIndex = Math.min(staging.capacity(), skippedBytes + result.writableBytes());
+        staging.clear().limit(Math.ceilDiv(endIndex, Disk.BLOCK_SIZE) * Disk.BLOCK_SIZE);
+        int length = file.read(staging, position - skippedBytes);
+        if (length < endIndex) {
+            throw new CorruptDataException("The file ends before position=" + (position - skippedBytes + endIndex));
+        }
+        readBytes.add(length);
+        result.writeBytes(staging.limit(endIndex).position(skippedBytes));
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.storage.segment;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,175 @@
+package io.tierlog.storage.wal;
+
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one shard's WAL: file {@code n} holds the positions from {@code n * fileBytes} on. Every file has its full
+ * size, and the file of the next position exists before a write, so a short or missing file proves damage. A new file is
+ * sparse; a file that a checkpoint has freed is renamed to a future number, since overwrites need no file system commit.
+ *
+ * <p>One thread writes, and another may recycle files at the same time.
+ */
+public final class WalFiles implements Closeable {
+    private static final String SUFFIX = ".wal";
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+
+    private final Disk disk;
+    private final Path directory;
+    private final int fileBytes;
+    private final NavigableSet<Long> fileNumbers = new TreeSet<>();
+    private volatile int fileCount;
+
+    /** The highest file number that the writing thread may use. */
+    private volatile long reservedNumber = -1;
+
+    private @Nullable DiskFile openFile;
+    private long openNumber = -1;
+
+    /** Lists the existing files. */
+    public WalFiles(Disk disk, Path directory, int fileBytes) throws IOException {
+        this.disk = disk;
+        this.directory = directory;
+        this.fileBytes = fileBytes;
+        for (String name : disk.listDirectory(directory)) {
+            if (name.matches("0\\d{18}\\.wal")) {
+                fileNumbers.add(Long.parseLong(name.substring(0, name.length() - SUFFIX.length())));
+            } else if (name.endsWith(TEMPORARY_SUFFIX)) {
+                disk.delete(directory.resolve(name));
+            }
+        }
+        fileCount = fileNumbers.size();
+    }
+
+    /** Thread-safe. */
+    public long getSizeBytes() {
+        return (long) fileCount * fileBytes;
+    }
+
+    /** Durably creates the missing files from the one with {@code startPosition} to the one with {@code lastPosition}. */
+    public synchronized void reserveFiles(long startPosition, long lastPosition) throws IOException {
+        for (long number = startPosition / fileBytes; number <= lastPosition / fileBytes; number++) {
+            if (fileNumbers.add(number)) {
+                createFile(number);
+            }
+        }
+        reservedNumber = lastPosition / fileBytes;
+        fileCount = fileNumbers.size();
+    }
+
+    /**
+     * Reuses or deletes the files below {@code checkpointPosition}. The number of spare files follows the number that was
+     * freed, so it shrinks with the load.
+     *
+     * @return whether a later call could delete more spare files
+     */
+    public boolean recycleFiles(long checkpointPosition) throws IOException {
+        List<Path> obsoletePaths = new ArrayList<>();
+        boolean hasExcessFiles = renameFreedFiles(checkpointPosition, obsoletePaths);
+        for (Path path : obsoletePaths) {
+            disk.delete(path);
+        }
+        return hasExcessFiles;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (openFile != null) {
+            openFile.close();
+            openFile = null;
+        }
+    }
+
+    /** Durably writes the block-aligned range {@code [startPosition, endPosition)} of {@code ring}. */
+    void writeRange(TailRing ring, long startPosition, long endPosition) throws IOException {
+        if (endPosition / fileBytes > reservedNumber) {
+            reserveFiles(startPosition, endPosition);
+        }
+        for (long position = startPosition; position < endPosition; ) {
+            ByteBuffer source = ring.sliceBytes(position, Math.min(endPosition, getFileEnd(position)) - position);
+            int length = source.remaining();
+            writeBytes(source, position);
+            position += length;
+        }
+    }
+
+    void writeBytes(ByteBuffer source, long position) throws IOException {
+        if (openFile == null || openNumber != position / fileBytes) {
+            close();
+            openNumber = position / fileBytes;
+            openFile = disk.openFile(getPath(openNumber), Disk.Mode.WRITE_DIRECT_SYNCED);
+        }
+        openFile.write(source, position % fileBytes);
+    }
+
+    int getFileBytes() {
+        return fileBytes;
+    }
+
+    /** Returns the exclusive end position of the file that holds {@code position}. */
+    long getFileEnd(long position) {
+        return (position / fileBytes + 1) * fileBytes;
+    }
+
+    DiskFile openForReading(long position) throws IOException {
+        return disk.openFile(getPath(position / fileBytes), Disk.Mode.READ_DIRECT);
+    }
+
+    private synchronized boolean renameFreedFiles(long checkpointPosition, List<Path> obsoletePaths)
+            throws IOException {
+        List<Long> freedNumbers = List.copyOf(fileNumbers.headSet(checkpointPosition / fileBytes));
+        NavigableSet<Long> spareNumbers = fileNumbers.tailSet(reservedNumber, false);
+        int maxSpareCount = 2 * freedNumbers.size() + 1;
+        long nextNumber = reservedNumber + 1;
+        for (long number : freedNumbers) {
+            fileNumbers.remove(number);
+            if (spareNumbers.size() < maxSpareCount) {
+                while (!fileNumbers.add(nextNumber)) {
+                    nextNumber++;
+                }
+                disk.rename(getPath(number), getPath(nextNumber));
+            } else {
+                obsoletePaths.add(renameToTemporary(number));
+            }
+        }
+        while (spareNumbers.size() > maxSpareCount) {
+            obsoletePaths.add(renameToTemporary(spareNumbers.removeLast()));
+        }
+        if (!freedNumbers.isEmpty() || !obsoletePaths.isEmpty()) {
+            disk.syncDirectory(directory);
+        }
+        fileCount = fileNumbers.size();
+        return spareNumbers.size() > 1;
+    }
+
+    /** A deletion is slow, so it happens later, without the lock and under a name that the writing thread never uses. */
+    private Path renameToTemporary(long number) throws IOException {
+        Path path = directory.resolve("obsolete-" + number + TEMPORARY_SUFFIX);
+        disk.rename(getPath(number), path);
+        return path;
+    }
+
+    private void createFile(long number) throws IOException {
+        Path temporaryPath = directory.resolve("new-" + number + TEMPORARY_SUFFIX);
+        try (DiskFile file = disk.openFile(temporaryPath, Disk.Mode.WRITE)) {
+            file.write(ByteBuffer.allocate(1), fileBytes - 1);
+            file.sync();
+        }
+        disk.rename(temporaryPath, getPath(number));
+        disk.syncDirectory(directory);
+    }
+
+    private Path getPath(long number) {
+        return directory.resolve(String.format(Locale.ROOT, "%019d%s", number, SUFFIX));
+    }
+}

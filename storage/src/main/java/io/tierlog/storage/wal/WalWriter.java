@@ -1,0 +1,242 @@
+package io.tierlog.storage.wal;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Worker;
+import io.tierlog.storage.batch.RecordBatches;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Appends records to the {@link TailRing} and commits them in groups, with one synced write at a time. Owned by the
+ * shard's event loop.
+ */
+public final class WalWriter {
+    /** The owner of the logs. */
+    public interface Listener {
+        /** Returns the lowest position whose batch the ring must keep, or {@link Long#MAX_VALUE}. */
+        long getRetainedPosition();
+
+        /** Reports that the write of every record so far has started. */
+        void onRecordsSealed();
+
+        /** Reports that the last write is durable. */
+        void onWriteCompleted();
+    }
+
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final Worker worker;
+    private final TailRing ring;
+    private final ByteBuf buffer;
+    private final WalFiles files;
+    private final long salt;
+    private final Listener listener;
+    private final LongAdder writeCount;
+    private final LongAdder writtenBytes;
+    private final LongAdder writeMicros;
+
+    /** Changes that wait for space in the ring, and how much of the first one has been appended. */
+    private final ArrayDeque<byte[]> queuedChanges = new ArrayDeque<>();
+
+    private int queuedChangeIndex;
+
+    private long endPosition;
+    private long sealedPosition;
+    private long syncedPosition;
+    private long minimumCachedPosition;
+
+    /** A lower bound of the position up to which the ring may be filled. */
+    private long limitPosition;
+
+    private long bodyChecksum;
+    private boolean isWriteScheduled;
+    private long syncIntervalNanos;
+    private long lastWriteNanos;
+
+    public WalWriter(
+            NodeEnvironment environment,
+            EventLoop loop,
+            Worker worker,
+            TailRing ring,
+            WalFiles files,
+            long salt,
+            Listener listener) {
+        this.environment = environment;
+        this.loop = loop;
+        this.worker = worker;
+        this.ring = ring;
+        this.buffer = ring.getBuffer();
+        this.files = files;
+        this.salt = salt;
+        this.listener = listener;
+        Metrics metrics = environment.metrics();
+        writeCount = metrics.createCounter("wal_syncs_total", "Synced WAL writes");
+        writtenBytes = metrics.createCounter("wal_written_bytes_total", "Bytes written to the WAL, with padding");
+        writeMicros = metrics.createCounter("wal_sync_microseconds_total", "Time spent in synced WAL writes");
+        lastWriteNanos = environment.clock().getMonotonicNanos();
+    }
+
+    /** Continues the WAL that recovery has read into the ring. */
+    public void resumeAt(WalReader.Result result) {
+        endPosition = result.endPosition();
+        sealedPosition = endPosition;
+        syncedPosition = endPosition;
+        minimumCachedPosition = result.minimumCachedPosition();
+    }
+
+    public void setSyncIntervalNanos(long intervalNanos) {
+        syncIntervalNanos = intervalNanos;
+    }
+
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    public long getSyncedPosition() {
+        return syncedPosition;
+    }
+
+    /** Returns the lowest position that the ring still holds. */
+    public long getCachedPosition() {
+        return Math.max(minimumCachedPosition, endPosition - ring.getCapacityBytes());
+    }
+
+    /** Returns whether the write of every record has started, so that the end position is a frame boundary. */
+    public boolean isSealed() {
+        return endPosition == sealedPosition && queuedChanges.isEmpty();
+    }
+
+    public boolean hasQueuedChanges() {
+        return !queuedChanges.isEmpty();
+    }
+
+    /** Returns whether batches of {@code sizeBytes} in all fit, whatever their number, with {@code reserveBytes} left. */
+    public boolean hasSpaceForBatches(int sizeBytes, int reserveBytes) {
+        long prefixBytes = sizeBytes / (RecordBatches.HEADER_BYTES / WalFormat.BATCH_PREFIX_BYTES);
+        return queuedChanges.isEmpty() && hasSpace(sizeBytes + prefixBytes + reserveBytes);
+    }
+
+    /**
+     * Copies the batch at {@code sourceIndex} and gives the copy {@code baseOffset} and {@code epoch}. The caller has
+     * checked {@link #hasSpaceForBatches}.
+     *
+     * @return the position of the copy
+     */
+    public long appendBatch(
+            int logId, long highWatermark, ByteBuf source, int sourceIndex, long baseOffset, int epoch) {
+        int sizeBytes = RecordBatches.getSizeBytes(source, sourceIndex);
+        int index = beginRecord();
+        buffer.setInt(index, logId);
+        buffer.setInt(index + 4, (int) Math.min(baseOffset - highWatermark, Integer.MAX_VALUE));
+        buffer.setBytes(index + WalFormat.BATCH_PREFIX_BYTES, source, sourceIndex, sizeBytes);
+        RecordBatches.assignPosition(buffer, index + WalFormat.BATCH_PREFIX_BYTES, baseOffset, epoch);
+        endRecord(index, WalFormat.BATCH_PREFIX_BYTES + sizeBytes);
+        return endPosition - sizeBytes;
+    }
+
+    /** Appends a change of any size other than a batch. It waits on the heap while the ring is full. */
+    public void appendChange(byte[] change) {
+        queuedChanges.add(change);
+        appendQueuedChanges();
+    }
+
+    /** Moves waiting changes into the ring, as far as they fit. */
+    public void appendQueuedChanges() {
+        while (!queuedChanges.isEmpty()) {
+            byte[] change = queuedChanges.element();
+            int length = Math.min(change.length - queuedChangeIndex, ring.getCapacityBytes() / 8);
+            if (!hasSpace(WalFormat.FRAGMENT_PREFIX_BYTES + length)) {
+                return;
+            }
+            int index = beginRecord();
+            buffer.setInt(index, WalFormat.FRAGMENT_TAG).setInt(index + 4, length);
+            buffer.setInt(index + 8, change.length).setInt(index + 12, queuedChangeIndex);
+            buffer.setBytes(index + WalFormat.FRAGMENT_PREFIX_BYTES, change, queuedChangeIndex, length);
+            endRecord(index, WalFormat.FRAGMENT_PREFIX_BYTES + length);
+            queuedChangeIndex += length;
+            if (queuedChangeIndex == change.length) {
+                queuedChanges.remove();
+                queuedChangeIndex = 0;
+            }
+        }
+    }
+
+    private boolean hasSpace(long recordBytes) {
+        long requiredPosition = WalFormat.alignToBlock(endPosition + WalFormat.FRAME_HEADER_BYTES + recordBytes);
+        if (requiredPosition > limitPosition) {
+            limitPosition = Math.min(syncedPosition, listener.getRetainedPosition()) + ring.getCapacityBytes();
+        }
+        return requiredPosition <= limitPosition;
+    }
+
+    private int beginRecord() {
+        if (endPosition == sealedPosition) {
+            endPosition += WalFormat.FRAME_HEADER_BYTES;
+            bodyChecksum = 0;
+            if (!isWriteScheduled) {
+                isWriteScheduled = true;
+                loop.execute(this::paceWrite);
+            }
+        }
+        return ring.getIndex(endPosition);
+    }
+
+    private void endRecord(int index, int length) {
+        bodyChecksum = WalFormat.updateBodyChecksum(bodyChecksum, buffer, index);
+        ring.wrapRecord(index, length);
+        endPosition += length;
+    }
+
+    private void paceWrite() {
+        long delayNanos =
+                lastWriteNanos + syncIntervalNanos - environment.clock().getMonotonicNanos();
+        if (delayNanos > 0) {
+            loop.schedule(delayNanos, this::startWrite);
+        } else {
+            startWrite();
+        }
+    }
+
+    private void startWrite() {
+        long startPosition = sealedPosition;
+        WalFormat.writeFrameHeader(
+                buffer, ring.getIndex(startPosition), salt, startPosition, endPosition - startPosition, bodyChecksum);
+        long frameEndPosition = WalFormat.alignToBlock(endPosition);
+        endPosition = frameEndPosition;
+        sealedPosition = frameEndPosition;
+        lastWriteNanos = environment.clock().getMonotonicNanos();
+        worker.execute(() -> writeFrame(startPosition, frameEndPosition));
+        if (queuedChanges.isEmpty()) {
+            listener.onRecordsSealed();
+        }
+    }
+
+    /** Runs on the worker. */
+    private void writeFrame(long startPosition, long frameEndPosition) {
+        long startNanos = environment.clock().getMonotonicNanos();
+        try {
+            files.writeRange(ring, startPosition, frameEndPosition);
+        } catch (IOException e) {
+            environment.fatalErrorHandler().accept(new IOException("WAL write failed at position=" + startPosition, e));
+            return;
+        }
+        writeCount.increment();
+        writtenBytes.add(frameEndPosition - startPosition);
+        writeMicros.add((environment.clock().getMonotonicNanos() - startNanos) / 1000);
+        loop.execute(this::completeWrite);
+    }
+
+    private void completeWrite() {
+        syncedPosition = sealedPosition;
+        listener.onWriteCompleted();
+        if (endPosition == sealedPosition) {
+            isWriteScheduled = false;
+        } else {
+            paceWrite();
+        }
+    }
+}

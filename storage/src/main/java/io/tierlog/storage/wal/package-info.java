@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.storage.wal;
+
+import org.jspecify.annotations.NullMarked;
