@@ -1,0 +1,121 @@
+package io.tierlog.broker.control;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Backoff;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Network;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.wire.BrokerMessage;
+import io.tierlog.metadata.wire.ControllerMessage;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The permanent connection to one controller, through which a broker learns without delay that this controller has
+ * become active. It reconnects by itself. Owned by the metadata client's loop.
+ */
+final class ControllerLink implements ConnectionHandler {
+    /** The interval of {@link #handleTick}. Silence is counted in ticks, so that a pause of this broker does not count. */
+    static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerLink.class);
+    private static final int SILENCE_TIMEOUT_TICKS = 15;
+
+    /** Receives the events of a link. */
+    interface Listener {
+        void onStatusChanged(ControllerLink link);
+
+        void onSessionMessage(ControllerLink link, ControllerMessage message);
+
+        /** Reports that the connection has ended, and with it any session on it. */
+        void onDisconnected(ControllerLink link);
+    }
+
+    private final Network network;
+    private final EventLoop loop;
+    private final Endpoint address;
+    private final Listener listener;
+    private final Backoff backoff;
+    private @Nullable Connection connection;
+    private @Nullable ControllerMessage status;
+    private int silentTickCount;
+
+    ControllerLink(NodeEnvironment environment, EventLoop loop, Endpoint address, Listener listener) {
+        this.network = environment.network();
+        this.loop = loop;
+        this.address = address;
+        this.listener = listener;
+        this.backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(250), environment.random());
+    }
+
+    Endpoint getAddress() {
+        return address;
+    }
+
+    /** Returns the controller's last status on the current connection, or null. */
+    @Nullable
+    ControllerMessage getStatus() {
+        return status;
+    }
+
+    void connect() {
+        silentTickCount = 0;
+        connection = network.connect(address, 0, loop, this);
+    }
+
+    void sendMessage(BrokerMessage message) {
+        if (connection != null) {
+            connection.send(BrokerMessage.CODEC.encodeFrame(message));
+        }
+    }
+
+    void handleTick() {
+        if (connection != null && ++silentTickCount > SILENCE_TIMEOUT_TICKS) {
+            resetConnection();
+        }
+    }
+
+    /** Closes the connection, and opens a new one after a short delay. */
+    void resetConnection() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+            status = null;
+            loop.schedule(backoff.computeNextDelay(), this::connect);
+            listener.onDisconnected(this);
+        }
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+        silentTickCount = 0;
+        ControllerMessage message;
+        try {
+            message = ControllerMessage.CODEC.decodeFrame(frame);
+        } catch (IOException e) {
+            LOG.warn("Closing the connection to the controller at {}: {}", address, e.getMessage());
+            resetConnection();
+            return;
+        }
+        if (!(message instanceof ControllerMessage.Active || message instanceof ControllerMessage.Standby)) {
+            listener.onSessionMessage(this, message);
+        } else if (message.equals(status)) {
+            // Only a connection that lasts shortens the delay, so that a refused session is not repeated rapidly.
+            backoff.reset();
+        } else {
+            status = message;
+            listener.onStatusChanged(this);
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        resetConnection();
+    }
+}

@@ -1,0 +1,81 @@
+package io.tierlog.broker.control;
+
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.codec.MetadataCodec;
+import io.tierlog.metadata.wire.AppliedPosition;
+import io.tierlog.metadata.wire.ControllerMessage;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a broker's image from snapshots and deltas, and never moves it backwards. Owned by the metadata client's loop. */
+final class ImageFollower {
+    private @Nullable MetadataImage image;
+
+    /** The position of {@code image}, or without one the position from the disk. */
+    private @Nullable AppliedPosition highestApplied;
+
+    private ByteArrayOutputStream snapshotBuffer = new ByteArrayOutputStream();
+
+    @Nullable
+    MetadataImage getImage() {
+        return image;
+    }
+
+    @Nullable
+    AppliedPosition getHighestApplied() {
+        return highestApplied;
+    }
+
+    void setStoredPosition(AppliedPosition position) {
+        highestApplied = position;
+    }
+
+    void discardPartialSnapshot() {
+        snapshotBuffer = new ByteArrayOutputStream();
+    }
+
+    /** Adds a chunk, and with the last one replaces the image. Throws if the snapshot is older than the highest position. */
+    void applyChunk(ControllerMessage.SnapshotChunk chunk) throws IOException {
+        snapshotBuffer.writeBytes(chunk.content());
+        if (!chunk.last()) {
+            return;
+        }
+        MetadataImage snapshot = MetadataCodec.decodeSnapshot(snapshotBuffer.toByteArray());
+        discardPartialSnapshot();
+        if (highestApplied != null && !isAtOrAfter(snapshot, highestApplied)) {
+            throw new IOException("its snapshot of clusterId=%s, generation=%d, index=%d lacks %s"
+                    .formatted(
+                            snapshot.clusterId(),
+                            snapshot.generation(),
+                            snapshot.position().index(),
+                            highestApplied));
+        }
+        setImage(snapshot, chunk.leadershipId());
+    }
+
+    /** Applies a delta. Throws if it does not directly follow the image. */
+    void applyDelta(ControllerMessage.Delta delta) throws IOException {
+        if (image == null || image.position().index() != delta.entry().baseIndex()) {
+            throw new IOException("its delta with baseIndex=%d does not follow %s"
+                    .formatted(delta.entry().baseIndex(), highestApplied));
+        }
+        setImage(
+                image.applyEntry(delta.position(), delta.entry().records()),
+                delta.entry().leadershipId());
+    }
+
+    private void setImage(MetadataImage newImage, long leadershipId) {
+        image = newImage;
+        highestApplied =
+                new AppliedPosition(newImage.clusterId(), newImage.generation(), newImage.position(), leadershipId);
+    }
+
+    private static boolean isAtOrAfter(MetadataImage snapshot, AppliedPosition applied) {
+        return snapshot.clusterId().equals(applied.clusterId())
+                && (snapshot.generation() > applied.generation()
+                        || (snapshot.generation() == applied.generation()
+                                && snapshot.position().index()
+                                        >= applied.position().index()));
+    }
+}

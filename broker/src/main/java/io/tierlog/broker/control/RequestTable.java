@@ -1,0 +1,95 @@
+package io.tierlog.broker.control;
+
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.wire.BrokerMessage;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that wait for a session or for their reply. Each is sent at most once. Owned by the metadata client's loop. */
+final class RequestTable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_SENT_REQUESTS = 1024;
+    private static final int MAX_WAITING_REQUESTS = 65_536;
+
+    private record PendingRequest(ControllerRequest<?> request, CompletableFuture<Object> result, Timer timer) {}
+
+    private final EventLoop loop;
+    private final LinkedHashMap<Long, PendingRequest> waitingRequests = new LinkedHashMap<>();
+    private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
+    private @Nullable ControllerLink link;
+    private long nextRequestId;
+
+    RequestTable(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    void addRequest(ControllerRequest<?> request, CompletableFuture<Object> result) {
+        if (waitingRequests.size() >= MAX_WAITING_REQUESTS) {
+            result.completeExceptionally(
+                    new TimeoutException(MAX_WAITING_REQUESTS + " requests are already waiting for the controller"));
+            return;
+        }
+        long requestId = nextRequestId++;
+        waitingRequests.put(
+                requestId,
+                new PendingRequest(request, result, loop.schedule(REQUEST_TIMEOUT, () -> expireRequest(requestId))));
+        sendWaitingRequests();
+    }
+
+    /** Starts to send requests on {@code sessionLink}. */
+    void attachSession(ControllerLink sessionLink) {
+        link = sessionLink;
+        sendWaitingRequests();
+    }
+
+    /** Fails the sent requests, whose outcome is now unknown. The others wait for the next session. */
+    void detachSession() {
+        link = null;
+        for (long requestId : List.copyOf(sentRequests.keySet())) {
+            failRequest(
+                    requestId,
+                    new TimeoutException(
+                            "The session with the controller ended; the outcome of the request is unknown"));
+        }
+    }
+
+    void completeRequest(long requestId, Object result) {
+        removeRequest(requestId).ifPresent(pending -> pending.result().complete(result));
+    }
+
+    void failRequest(long requestId, Exception error) {
+        removeRequest(requestId).ifPresent(pending -> pending.result().completeExceptionally(error));
+    }
+
+    private void expireRequest(long requestId) {
+        String cause = sentRequests.containsKey(requestId)
+                ? "The controller did not answer"
+                : "No active controller was available";
+        failRequest(requestId, new TimeoutException(cause + " within " + REQUEST_TIMEOUT.toMillis() + " ms"));
+    }
+
+    private Optional<PendingRequest> removeRequest(long requestId) {
+        Optional<PendingRequest> pending = Optional.ofNullable(sentRequests.remove(requestId))
+                .or(() -> Optional.ofNullable(waitingRequests.remove(requestId)));
+        pending.ifPresent(request -> request.timer().cancel());
+        sendWaitingRequests();
+        return pending;
+    }
+
+    private void sendWaitingRequests() {
+        while (link != null && sentRequests.size() < MAX_SENT_REQUESTS && !waitingRequests.isEmpty()) {
+            Map.Entry<Long, PendingRequest> next = waitingRequests.pollFirstEntry();
+            sentRequests.put(next.getKey(), next.getValue());
+            link.sendMessage(
+                    new BrokerMessage.Request(next.getKey(), next.getValue().request()));
+        }
+    }
+}

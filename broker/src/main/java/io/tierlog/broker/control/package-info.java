@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.control;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,267 @@
+package io.tierlog.controller;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.controller.ProposalQueue.Priority;
+import io.tierlog.controller.bucket.BucketJobs;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.codec.MetadataCodec;
+import io.tierlog.metadata.decision.BrokerStart;
+import io.tierlog.metadata.decision.DecisionInputs;
+import io.tierlog.metadata.decision.EntryBuilder;
+import io.tierlog.metadata.decision.LogReports;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.wire.AppliedPosition;
+import io.tierlog.metadata.wire.BrokerMessage;
+import io.tierlog.metadata.wire.ControllerMessage;
+import io.tierlog.metadata.wire.LogEntry;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One leadership: it serves the brokers' sessions and runs the periodic decisions and the bucket jobs. It is discarded,
+ * with its sessions, when the leadership ends or the outcome of an entry is unknown; the brokers then treat their open
+ * requests as unknown too. Owned by the controller's loop.
+ */
+final class ActiveController implements BucketJobs.Host {
+    private static final Logger LOG = LoggerFactory.getLogger(ActiveController.class);
+
+    /** Several times the number that a broker has in flight. */
+    private static final int MAX_PENDING_REQUESTS_PER_SESSION = 8192;
+
+    /** The controller that this leadership belongs to. */
+    interface Owner {
+        /** Reports that the first entry has committed, so that sessions can be opened. */
+        void onActivated();
+
+        /** Ends this leadership; another one starts if the controller is still the leader. */
+        void restartLeadership(String reason);
+
+        /** Ends this leadership, and starts no other in this process. */
+        void haltController(String reason);
+    }
+
+    private final ControllerContext context;
+    private final Owner owner;
+    private final long term;
+    private final ScopedLoop loop;
+    private final FailureDetector detector;
+    private final ProposalQueue proposals;
+    private final SessionSynchronizer synchronizer;
+    private final PeriodicDecisions periodicDecisions;
+    private @Nullable BucketJobs bucketJobs;
+
+    ActiveController(ControllerContext context, EventLoop controllerLoop, Owner owner, long term) {
+        this.context = context;
+        this.owner = owner;
+        this.term = term;
+        this.loop = new ScopedLoop(controllerLoop);
+        this.detector = new FailureDetector(context);
+        this.proposals = new ProposalQueue(
+                context,
+                loop,
+                term,
+                new DecisionInputs(context.environment().random(), detector::hasRecentHeartbeat, new LogReports()),
+                owner::restartLeadership);
+        this.synchronizer = new SessionSynchronizer(context, loop);
+        this.periodicDecisions = new PeriodicDecisions(context, loop, proposals, detector);
+    }
+
+    void start() {
+        proposals.submitDecision(
+                Priority.FAILOVER,
+                entry -> entry.formatCluster(context.environment().generateId(), 0),
+                () -> {
+                    detector.startInitialTimeout();
+                    periodicDecisions.start();
+                    bucketJobs = new BucketJobs(
+                            context.environment(),
+                            context.config().bucket(),
+                            loop,
+                            context.worker(),
+                            context.store(),
+                            context.bucketMetrics(),
+                            this);
+                    bucketJobs.start();
+                    owner.onActivated();
+                });
+    }
+
+    void stop() {
+        loop.close();
+        detector.getSessions().forEach(session -> session.close(false));
+    }
+
+    /** Returns the announcement of this leadership, or null before its first entry has committed. */
+    ControllerMessage.@Nullable Active getAnnouncement() {
+        return bucketJobs == null
+                ? null
+                : new ControllerMessage.Active(
+                        getImage().clusterId(), getImage().generation(), term);
+    }
+
+    void handleTick() {
+        if (bucketJobs != null) {
+            detector.removeObsoleteSessions(getImage());
+            periodicDecisions.checkBrokers();
+        }
+    }
+
+    void handleDelta(LogEntry entry, byte[] frame) {
+        synchronizer.recordDelta(frame);
+        for (BrokerSession session : detector.getSessions()) {
+            if (session.isSubscribed()) {
+                session.sendFrame(frame);
+            }
+        }
+        if (bucketJobs != null) {
+            bucketJobs.handleRecords(entry.records());
+        }
+    }
+
+    /** Opens a session on {@code connection}; the session is closed at once if it cannot be served. */
+    BrokerSession openSession(Connection connection, BrokerMessage.Hello hello) {
+        BrokerSession session = new BrokerSession(connection, hello);
+        session.recordMessage(context.runningClock().getRunningNanos());
+        session.recordWallClock(
+                hello.wallClockMs(), context.environment().clock().getMonotonicNanos());
+        AppliedPosition applied = hello.highestApplied();
+        if (bucketJobs == null
+                || (applied != null && !applied.clusterId().equals(getImage().clusterId()))
+                || !detector.addSession(session)) {
+            session.close(false);
+        } else if (applied != null && lacksEntry(applied)) {
+            // A replaced leader lacks its successor's entries too, but it cannot commit.
+            confirmLeadership(() -> haltController(
+                    "broker %d has applied generation=%d, term=%d, index=%d, which the metadata log (generation=%d, index=%d) lacks. The controllers have lost committed metadata: start them from their current disks, or run 'tierlog restore'"
+                            .formatted(
+                                    hello.brokerId(),
+                                    applied.generation(),
+                                    applied.position().term(),
+                                    applied.position().index(),
+                                    getImage().generation(),
+                                    getImage().position().index())));
+        } else {
+            periodicDecisions.handleNewSession();
+            synchronizer.synchronizeSession(session);
+        }
+        return session;
+    }
+
+    void handleMessage(BrokerSession session, BrokerMessage message) {
+        session.recordMessage(context.runningClock().getRunningNanos());
+        if (!session.isSubscribed()) {
+            return;
+        }
+        switch (message) {
+            case BrokerMessage.Heartbeat(long wallClockMs, boolean stopping) -> {
+                session.recordWallClock(
+                        wallClockMs, context.environment().clock().getMonotonicNanos());
+                session.recordHeartbeat(stopping);
+                periodicDecisions.checkBrokers();
+            }
+            case BrokerMessage.Register register ->
+                proposeInSession(session, Priority.FAILOVER, entry -> decideRegistration(entry, session, register));
+            case BrokerMessage.Request request ->
+                proposeInSession(
+                        session, selectPriority(request.request()), entry -> decideRequest(entry, session, request));
+            case BrokerMessage.Hello _ -> session.close(false);
+        }
+    }
+
+    void handleClosedConnection(BrokerSession session) {
+        session.close(!context.runningClock().hasStalledRecently());
+        handleTick();
+    }
+
+    @Override
+    public MetadataImage getImage() {
+        return context.getImage();
+    }
+
+    @Override
+    public void proposeDecision(Consumer<EntryBuilder> decision, Runnable onCommit) {
+        proposals.submitDecision(Priority.ADMINISTRATION, decision, onCommit);
+    }
+
+    @Override
+    public void confirmLeadership(Runnable onConfirmed) {
+        proposals.submitDecision(Priority.FAILOVER, _ -> {}, onConfirmed);
+    }
+
+    @Override
+    public void haltController(String reason) {
+        owner.haltController(reason);
+    }
+
+    private boolean lacksEntry(AppliedPosition applied) {
+        int generation = getImage().generation();
+        return applied.generation() > generation
+                || (applied.generation() == generation && !context.getState().containsEntry(applied));
+    }
+
+    private void proposeInSession(BrokerSession session, Priority priority, ProposalQueue.Proposal proposal) {
+        if (session.adjustPendingRequestCount(1) > MAX_PENDING_REQUESTS_PER_SESSION) {
+            LOG.warn(
+                    "Closing the session of broker {}: it has more than {} unanswered requests",
+                    session.getHello().brokerId(),
+                    MAX_PENDING_REQUESTS_PER_SESSION);
+            session.close(false);
+            return;
+        }
+        proposals.submitProposal(priority, entry -> {
+            session.adjustPendingRequestCount(-1);
+            return session.isClosed() ? () -> {} : proposal.decide(entry);
+        });
+    }
+
+    private Runnable decideRegistration(EntryBuilder entry, BrokerSession session, BrokerMessage.Register register) {
+        BrokerStart start = register.start();
+        BrokerRegistration previous = entry.getImage().getBroker(start.brokerId());
+        if ((previous == null ? -1 : previous.brokerEpoch()) != register.previousBrokerEpoch()) {
+            return () -> {};
+        }
+        try {
+            long brokerEpoch = entry.registerBroker(start);
+            return () -> {
+                LOG.info(
+                        "Broker {} registered with brokerEpoch={}, directoryId={}",
+                        start.brokerId(),
+                        brokerEpoch,
+                        start.directoryId());
+                periodicDecisions.recordBrokerChange();
+            };
+        } catch (RequestException e) {
+            return () -> session.sendMessage(new ControllerMessage.RegistrationRefused(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private static Runnable decideRequest(EntryBuilder entry, BrokerSession session, BrokerMessage.Request request) {
+        try {
+            Object result = entry.decideRequest(request.request());
+            return () -> session.sendMessage(
+                    new ControllerMessage.Result(request.requestId(), MetadataCodec.encodeResult(result)));
+        } catch (RequestException e) {
+            return () -> session.sendMessage(new ControllerMessage.Rejection(
+                    request.requestId(), e.getError().code(), String.valueOf(e.getMessage())));
+        }
+    }
+
+    private static Priority selectPriority(ControllerRequest<?> request) {
+        return switch (request) {
+            case ControllerRequest.AlterPartition _,
+                    ControllerRequest.ResignLeadership _,
+                    ControllerRequest.ReportLog _ -> Priority.FAILOVER;
+            case ControllerRequest.BeginUpload _,
+                    ControllerRequest.AbortUpload _,
+                    ControllerRequest.CommitSegment _,
+                    ControllerRequest.CommitPage _,
+                    ControllerRequest.AdvanceLogStart _ -> Priority.TIERING;
+            default -> Priority.ADMINISTRATION;
+        };
+    }
+}

@@ -1,0 +1,105 @@
+package io.tierlog.controller;
+
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.io.Connection;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.wire.BrokerMessage;
+import io.tierlog.metadata.wire.ControllerMessage;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One broker's connection to the active controller, and what it tells about the broker. Owned by the controller's loop. */
+final class BrokerSession {
+    private final Connection connection;
+    private final BrokerMessage.Hello hello;
+    private long lastMessageRunningNanos;
+
+    /** The broker's wall clock minus this controller's monotonic clock. */
+    private long clockOffsetMs;
+
+    private boolean subscribed;
+    private boolean heartbeatReceived;
+    private boolean stopping;
+    private boolean closed;
+    private boolean crashed;
+    private int pendingRequestCount;
+
+    BrokerSession(Connection connection, BrokerMessage.Hello hello) {
+        this.connection = connection;
+        this.hello = hello;
+    }
+
+    BrokerMessage.Hello getHello() {
+        return hello;
+    }
+
+    void sendMessage(ControllerMessage message) {
+        connection.send(ControllerMessage.CODEC.encodeFrame(message));
+    }
+
+    void sendFrame(byte[] frame) {
+        connection.send(Unpooled.wrappedBuffer(frame));
+    }
+
+    void recordMessage(long runningNanos) {
+        lastMessageRunningNanos = runningNanos;
+    }
+
+    long getLastMessageRunningNanos() {
+        return lastMessageRunningNanos;
+    }
+
+    void recordWallClock(long wallClockMs, long monotonicNanos) {
+        clockOffsetMs = wallClockMs - TimeUnit.NANOSECONDS.toMillis(monotonicNanos);
+    }
+
+    long estimateWallClockMs(long monotonicNanos) {
+        return clockOffsetMs + TimeUnit.NANOSECONDS.toMillis(monotonicNanos);
+    }
+
+    /** Notes a heartbeat that arrived after the current image was sent. */
+    void recordHeartbeat(boolean isStopping) {
+        heartbeatReceived = true;
+        stopping = isStopping;
+    }
+
+    /** Returns the status that the broker asks for, or null before its first heartbeat. */
+    BrokerRegistration.@Nullable Status getRequestedStatus() {
+        if (!heartbeatReceived) {
+            return null;
+        }
+        return stopping ? BrokerRegistration.Status.STOPPING : BrokerRegistration.Status.ACTIVE;
+    }
+
+    /** Starts to pass each new delta to the broker. */
+    void subscribe() {
+        subscribed = true;
+    }
+
+    boolean isSubscribed() {
+        return subscribed && !closed;
+    }
+
+    /** Adds {@code difference} to the number of unanswered requests, and returns that number. */
+    int adjustPendingRequestCount(int difference) {
+        pendingRequestCount += difference;
+        return pendingRequestCount;
+    }
+
+    /** Closes the connection; with {@code isCrash}, the broker counts as failed at once instead of after the timeout. */
+    void close(boolean isCrash) {
+        if (!closed) {
+            closed = true;
+            crashed = isCrash;
+            connection.close();
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean hasCrashed() {
+        return crashed;
+    }
+}

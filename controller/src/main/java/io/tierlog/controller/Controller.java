@@ -1,0 +1,249 @@
+package io.tierlog.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Network;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.controller.bucket.BucketMetrics;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.wire.BrokerMessage;
+import io.tierlog.metadata.wire.ControllerMessage;
+import io.tierlog.metadata.wire.LogEntry;
+import io.tierlog.objectstore.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One controller node. It follows the metadata log, tells every connected broker whether it is the active controller,
+ * and runs an {@link ActiveController} while it leads. Its state belongs to one event loop.
+ */
+public final class Controller {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+    private static final long STATUS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long CONNECTION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final Duration LEADERSHIP_RESTART_DELAY = Duration.ofMillis(20);
+
+    private final ControllerContext context;
+    private final EventLoop loop;
+    private final Events events = new Events();
+    private final Set<BrokerConnection> connections = new LinkedHashSet<>();
+    private volatile ControllerState state = ControllerState.EMPTY;
+    private volatile boolean announced;
+    private volatile @Nullable String haltReason;
+    private @Nullable ActiveController activeController;
+    private long leaderTerm = ConsensusLog.NOT_LEADER;
+    private long lastStatusNanos;
+
+    public Controller(NodeEnvironment environment, ControllerConfig config, ConsensusLog log, ObjectStore store) {
+        this.loop = environment.threads().createEventLoop("controller");
+        this.context = new ControllerContext(
+                environment,
+                config,
+                log,
+                store,
+                environment.threads().createWorker("controller-snapshot", 2, Threads.Priority.BACKGROUND),
+                new RunningClock(environment.clock()),
+                new ClusterClock(environment.clock(), config.clusterTimeInterval()),
+                new DeltaHistory(config.deltaHistoryBytes()),
+                BucketMetrics.register(environment.metrics()),
+                () -> state);
+        Metrics metrics = environment.metrics();
+        metrics.registerGauge("controller_active", "1 on the active controller", () -> announced ? 1 : 0);
+        metrics.registerGauge(
+                "controller_halted", "1 if this controller refuses to decide", () -> haltReason == null ? 0 : 1);
+        metrics.registerGauge("controller_metadata_index", "Index of the last applied metadata entry", () ->
+                (double) state.getIndex());
+        metrics.registerGauge(
+                "controller_pending_deletions",
+                "Queued object deletions",
+                () -> getImage().deletionQueue().deletions().size());
+    }
+
+    /** Returns the snapshot with which a consensus log starts from {@code image}, the first image of a generation. */
+    public static byte[] encodeInitialSnapshot(MetadataImage image) {
+        return new ControllerState(image, List.of(), LogEntry.UNKNOWN_WALL_CLOCK).encodeSnapshot();
+    }
+
+    /** Listens for brokers and starts the consensus log. Called once, during start-up. */
+    public void start() throws IOException {
+        context.environment()
+                .network()
+                .listen(context.config().listenAddress(), List.of(new Network.Service(loop, this::acceptConnection)));
+        loop.execute(this::handleTick);
+        context.log().start(new MetadataStateMachine(loop, events));
+    }
+
+    /** Returns the latest committed image that this controller has applied. Thread-safe. */
+    public MetadataImage getImage() {
+        return state.image();
+    }
+
+    /** Returns whether this controller serves brokers. It may have been replaced without knowing it. Thread-safe. */
+    public boolean isActive() {
+        return announced;
+    }
+
+    /** Returns why this controller refuses to decide anything, or null. Thread-safe. */
+    public @Nullable String getHaltReason() {
+        return haltReason;
+    }
+
+    private void handleTick() {
+        loop.schedule(RunningClock.TICK_INTERVAL, this::handleTick);
+        context.runningClock().recordTick();
+        long nowNanos = context.runningClock().getRunningNanos();
+        if (nowNanos - lastStatusNanos >= STATUS_INTERVAL_NANOS) {
+            lastStatusNanos = nowNanos;
+            List.copyOf(connections).stream()
+                    .filter(connection -> nowNanos - connection.lastFrameNanos > CONNECTION_TIMEOUT_NANOS)
+                    .forEach(BrokerConnection::closeConnection);
+            broadcastStatus();
+        }
+        if (activeController != null) {
+            activeController.handleTick();
+        }
+    }
+
+    private void startLeadership() {
+        if (activeController == null && leaderTerm != ConsensusLog.NOT_LEADER && haltReason == null) {
+            activeController = new ActiveController(context, loop, events, leaderTerm);
+            activeController.start();
+        }
+    }
+
+    private void stopLeadership(String reason) {
+        if (activeController != null) {
+            LOG.info("No longer the active controller: {}", reason);
+            activeController.stop();
+            activeController = null;
+            announced = false;
+            connections.removeIf(connection -> connection.session != null);
+            broadcastStatus();
+        }
+    }
+
+    private ControllerMessage getStatus() {
+        ControllerMessage announcement = activeController == null ? null : activeController.getAnnouncement();
+        return announcement == null ? new ControllerMessage.Standby(haltReason) : announcement;
+    }
+
+    private void broadcastStatus() {
+        byte[] frame = ControllerMessage.CODEC.encodeMessage(getStatus());
+        connections.forEach(connection -> connection.connection.send(Unpooled.wrappedBuffer(frame)));
+    }
+
+    private ConnectionHandler acceptConnection(Connection connection) {
+        BrokerConnection handler = new BrokerConnection(connection);
+        connections.add(handler);
+        connection.send(ControllerMessage.CODEC.encodeFrame(getStatus()));
+        return handler;
+    }
+
+    private final class Events implements MetadataStateMachine.Listener, ActiveController.Owner {
+        @Override
+        public void onStateChanged(ControllerState newState, ControllerMessage.@Nullable Delta delta) {
+            state = newState;
+            context.clusterClock().followTime(newState.image().clusterTimeMs());
+            if (delta == null) {
+                context.history().resetHistory(newState.getIndex());
+                restartLeadership("a snapshot replaced the state");
+                return;
+            }
+            byte[] frame = context.history().appendDelta(delta);
+            if (activeController != null) {
+                activeController.handleDelta(delta.entry(), frame);
+            }
+        }
+
+        @Override
+        public void onLeadershipChanged(long term) {
+            leaderTerm = term;
+            stopLeadership("the Raft leadership ended");
+            startLeadership();
+        }
+
+        @Override
+        public void onActivated() {
+            announced = true;
+            LOG.info(
+                    "Active controller of clusterId={}, generation={} in term={} at index={}",
+                    getImage().clusterId(),
+                    getImage().generation(),
+                    leaderTerm,
+                    state.getIndex());
+            broadcastStatus();
+        }
+
+        @Override
+        public void restartLeadership(String reason) {
+            stopLeadership(reason);
+            loop.schedule(LEADERSHIP_RESTART_DELAY, Controller.this::startLeadership);
+        }
+
+        @Override
+        public void haltController(String reason) {
+            LOG.error("This controller makes no further decision, because {}", reason);
+            haltReason = reason;
+            stopLeadership("it has halted");
+        }
+    }
+
+    private final class BrokerConnection implements ConnectionHandler {
+        private final Connection connection;
+        private long lastFrameNanos = context.runningClock().getRunningNanos();
+        private @Nullable BrokerSession session;
+
+        BrokerConnection(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onFrame(ByteBuf frame) {
+            lastFrameNanos = context.runningClock().getRunningNanos();
+            BrokerMessage message;
+            try {
+                message = BrokerMessage.CODEC.decodeFrame(frame);
+            } catch (IOException e) {
+                LOG.warn("Closing a connection to the controller port: {}", e.getMessage());
+                closeConnection();
+                return;
+            }
+            if (activeController != null && session != null) {
+                activeController.handleMessage(session, message);
+            } else if (message instanceof BrokerMessage.Hello hello) {
+                if (activeController == null) {
+                    closeConnection();
+                } else {
+                    session = activeController.openSession(connection, hello);
+                }
+            }
+        }
+
+        @Override
+        public void onClosed() {
+            connections.remove(this);
+            if (activeController != null && session != null) {
+                activeController.handleClosedConnection(session);
+            }
+        }
+
+        private void closeConnection() {
+            connections.remove(this);
+            connection.close();
+            if (session != null) {
+                session.close(false);
+            }
+        }
+    }
+}

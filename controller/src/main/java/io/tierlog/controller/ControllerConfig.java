@@ -1,0 +1,50 @@
+package io.tierlog.controller;
+
+import io.tierlog.common.Endpoint;
+import io.tierlog.controller.bucket.BucketConfig;
+import java.time.Duration;
+
+/**
+ * The settings of the controller logic.
+ *
+ * @param brokerTimeout the silence after which a broker is fenced
+ * @param unavailabilityTimeout the silence after which partitions stop waiting for a broker's replicas, and serve
+ *     their remote history
+ * @param clusterTimeInterval the interval between two advances of the cluster time
+ * @param preferredLeaderDelay how long no broker must have changed before leadership returns to preferred replicas
+ * @param maxProposalsPerEntry the number of requests and decisions that one entry holds at most
+ * @param deltaHistoryBytes the recent entries that are kept for brokers; one that is further behind gets a snapshot
+ */
+public record ControllerConfig(
+        Endpoint listenAddress,
+        Duration brokerTimeout,
+        Duration unavailabilityTimeout,
+        Duration clusterTimeInterval,
+        Duration preferredLeaderDelay,
+        int maxProposalsPerEntry,
+        int deltaHistoryBytes,
+        int snapshotChunkBytes,
+        BucketConfig bucket) {
+    public static ControllerConfig createDefault(Endpoint listenAddress) {
+        return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20);
+    }
+
+    /** Returns the default timeouts with tiny sizes, so that a simulation reaches every limit. */
+    public static ControllerConfig createTiny(Endpoint listenAddress) {
+        return createWithSizes(listenAddress, 8, 4096, 512);
+    }
+
+    private static ControllerConfig createWithSizes(
+            Endpoint listenAddress, int maxProposalsPerEntry, int deltaHistoryBytes, int snapshotChunkBytes) {
+        return new ControllerConfig(
+                listenAddress,
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(10),
+                Duration.ofMillis(500),
+                Duration.ofSeconds(10),
+                maxProposalsPerEntry,
+                deltaHistoryBytes,
+                snapshotChunkBytes,
+                BucketConfig.DEFAULT);
+    }
+}

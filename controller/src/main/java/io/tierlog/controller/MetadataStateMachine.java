@@ -1,0 +1,69 @@
+package io.tierlog.controller;
+
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.codec.MetadataCodec;
+import io.tierlog.metadata.wire.ControllerMessage;
+import io.tierlog.metadata.wire.LogEntry;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the metadata log on the consensus log's thread, and reports each change on the controller's loop. */
+final class MetadataStateMachine implements ConsensusLog.StateMachine {
+    /** Receives the changes, in order. */
+    interface Listener {
+        /** Reports the state after {@code delta}, or after a snapshot if {@code delta} is null. */
+        void onStateChanged(ControllerState state, ControllerMessage.@Nullable Delta delta);
+
+        void onLeadershipChanged(long term);
+    }
+
+    private final EventLoop loop;
+    private final Listener listener;
+    private volatile ControllerState state = ControllerState.EMPTY;
+
+    MetadataStateMachine(EventLoop loop, Listener listener) {
+        this.loop = loop;
+        this.listener = listener;
+    }
+
+    @Override
+    public boolean applyEntry(MetadataPosition position, byte[] encodedEntry) {
+        LogEntry entry = MetadataCodec.decodeValue(encodedEntry, LogEntry.class);
+        if (!state.acceptsEntry(position, entry)) {
+            return false;
+        }
+        ControllerState newState = state.applyEntry(position, entry);
+        if (newState.getIndex() != state.getIndex()) {
+            publishState(newState, new ControllerMessage.Delta(position, entry));
+        }
+        return true;
+    }
+
+    @Override
+    public byte[] encodeSnapshot() {
+        return state.encodeSnapshot();
+    }
+
+    @Override
+    public void restoreSnapshot(byte @Nullable [] snapshot) throws IOException {
+        publishState(snapshot == null ? ControllerState.EMPTY : ControllerState.decodeSnapshot(snapshot), null);
+    }
+
+    @Override
+    public String getLineage() {
+        MetadataImage image = state.image();
+        return image.isFormatted() ? image.clusterId() + "/" + image.generation() : "";
+    }
+
+    @Override
+    public void onLeadershipChanged(long term) {
+        loop.execute(() -> listener.onLeadershipChanged(term));
+    }
+
+    private void publishState(ControllerState newState, ControllerMessage.@Nullable Delta delta) {
+        state = newState;
+        loop.execute(() -> listener.onStateChanged(newState, delta));
+    }
+}

@@ -1,0 +1,160 @@
+package io.tierlog.controller;
+
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.codec.MetadataCodec;
+import io.tierlog.metadata.decision.DecisionInputs;
+import io.tierlog.metadata.decision.EntryBuilder;
+import io.tierlog.metadata.wire.LogEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns proposals into log entries, with one entry in flight: whatever arrives during one commit is decided together, on
+ * the image that this commit produces. An entry without records is appended too, because its commit is what confirms
+ * the leadership for rejections and read barriers. Owned by the controller's loop, for one leadership.
+ */
+final class ProposalQueue {
+    /** The order in which waiting proposals are decided. */
+    enum Priority {
+        /** Changes of brokers, leaders and ISRs. */
+        FAILOVER,
+        ADMINISTRATION,
+        /** Uploads, retention and deletion. */
+        TIERING
+    }
+
+    /** One decision. Its entry may never commit, so whatever depends on that belongs to the action that it returns. */
+    interface Proposal {
+        /** Adds the decision's records to {@code entry}, and returns the action to run after their commit. */
+        Runnable decide(EntryBuilder entry);
+    }
+
+    /** No further proposal joins an entry with this many records. */
+    private static final int RECORD_COUNT_THRESHOLD = 2000;
+
+    private final ControllerContext context;
+    private final ScopedLoop loop;
+    private final long term;
+    private final long leadershipId;
+    private final DecisionInputs inputs;
+    private final Consumer<String> failureHandler;
+    private final Map<Priority, ArrayDeque<Proposal>> queues = new EnumMap<>(Priority.class);
+    private long wallClockMs;
+    private boolean tieringHeld;
+    private boolean busy;
+
+    /** Creates a queue; {@code failureHandler} must end the leadership, since the outcome of an entry is then unknown. */
+    ProposalQueue(
+            ControllerContext context,
+            ScopedLoop loop,
+            long term,
+            DecisionInputs inputs,
+            Consumer<String> failureHandler) {
+        this.context = context;
+        this.loop = loop;
+        this.term = term;
+        this.leadershipId = context.environment().random().nextLong();
+        this.inputs = inputs;
+        this.failureHandler = failureHandler;
+        this.wallClockMs = context.getState().wallClockMs();
+        for (Priority priority : Priority.values()) {
+            queues.put(priority, new ArrayDeque<>());
+        }
+    }
+
+    void submitProposal(Priority priority, Proposal proposal) {
+        Objects.requireNonNull(queues.get(priority)).add(proposal);
+        scheduleEntry();
+    }
+
+    /** Submits a decision that has no effect besides its records. */
+    void submitDecision(Priority priority, Consumer<EntryBuilder> decision, Runnable onCommit) {
+        submitProposal(priority, entry -> {
+            decision.accept(entry);
+            return onCommit;
+        });
+    }
+
+    /** Keeps proposals of {@link Priority#TIERING} waiting, or releases them. */
+    void setTieringHeld(boolean held) {
+        tieringHeld = held;
+        scheduleEntry();
+    }
+
+    long getWallClockMs() {
+        return wallClockMs;
+    }
+
+    /** Sets {@link LogEntry#wallClockMs} for the entry that is being decided, and the following ones. */
+    void setWallClockMs(long newWallClockMs) {
+        wallClockMs = newWallClockMs;
+    }
+
+    private void scheduleEntry() {
+        if (!busy) {
+            busy = true;
+            loop.execute(this::appendNextEntry);
+        }
+    }
+
+    private void appendNextEntry() {
+        ControllerState state = context.getState();
+        EntryBuilder builder = new EntryBuilder(state.image(), inputs);
+        List<Runnable> commitActions = new ArrayList<>();
+        int weight = 0;
+        while (commitActions.size() < context.config().maxProposalsPerEntry() && weight < RECORD_COUNT_THRESHOLD) {
+            Proposal proposal = pollProposal();
+            if (proposal == null) {
+                break;
+            }
+            int firstRecordIndex = builder.getRecords().size();
+            commitActions.add(proposal.decide(builder));
+            for (MetadataRecord record : builder.getRecords()
+                    .subList(firstRecordIndex, builder.getRecords().size())) {
+                weight += estimateWeight(record);
+            }
+        }
+        if (commitActions.isEmpty()) {
+            busy = false;
+            return;
+        }
+        LogEntry entry =
+                new LogEntry(term, leadershipId, state.getIndex(), wallClockMs, List.copyOf(builder.getRecords()));
+        loop.handleCompletion(
+                context.log().appendEntry(MetadataCodec.encodeValue(entry)),
+                accepted -> {
+                    if (accepted) {
+                        commitActions.forEach(loop::runIfOpen);
+                        loop.runIfOpen(this::appendNextEntry);
+                    } else {
+                        failureHandler.accept("an entry was decided on an outdated image");
+                    }
+                },
+                error -> failureHandler.accept("the outcome of an entry is unknown: " + error));
+    }
+
+    private @Nullable Proposal pollProposal() {
+        for (Map.Entry<Priority, ArrayDeque<Proposal>> queue : queues.entrySet()) {
+            if (!queue.getValue().isEmpty() && !(tieringHeld && queue.getKey() == Priority.TIERING)) {
+                return queue.getValue().poll();
+            }
+        }
+        return null;
+    }
+
+    /** Counts the elements of a record that holds a list, so that many large requests cannot exceed the entry limit. */
+    private static int estimateWeight(MetadataRecord record) {
+        return switch (record) {
+            case MetadataRecord.PartitionsAdded added -> added.states().size();
+            case MetadataRecord.AclsChanged changed ->
+                changed.addedAcls().size() + changed.removedAcls().size();
+            default -> 1;
+        };
+    }
+}

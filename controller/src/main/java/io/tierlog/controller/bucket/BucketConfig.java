@@ -1,0 +1,28 @@
+package io.tierlog.controller.bucket;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of the controller's jobs on the bucket.
+ *
+ * @param snapshotInterval the longest time for which a change stays out of the bucket, if it is not urgent
+ * @param gracePeriod how long a deletion waits, so that running reads finish
+ * @param abortedSweepDelays when an aborted key is deleted again after its first deletion, in ascending order
+ * @param abortedFinalDelay when an aborted key is deleted for the last time, and forgotten
+ */
+public record BucketConfig(
+        Duration snapshotInterval,
+        int retainedSnapshotCount,
+        Duration gracePeriod,
+        List<Duration> abortedSweepDelays,
+        Duration abortedFinalDelay,
+        int deletionBatchSize) {
+    public static final BucketConfig DEFAULT = new BucketConfig(
+            Duration.ofSeconds(60),
+            3,
+            Duration.ofSeconds(10),
+            List.of(Duration.ofSeconds(15), Duration.ofSeconds(45), Duration.ofMinutes(2), Duration.ofMinutes(10)),
+            Duration.ofHours(6),
+            500);
+}

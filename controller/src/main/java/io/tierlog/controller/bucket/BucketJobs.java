@@ -1,0 +1,54 @@
+package io.tierlog.controller.bucket;
+
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.decision.EntryBuilder;
+import io.tierlog.objectstore.ObjectStore;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The active controller's work on the bucket: snapshots and deletions. Owned by the loop of one leadership. */
+public final class BucketJobs {
+    /** The leadership that runs the jobs. */
+    public interface Host {
+        /** Returns the latest committed image. */
+        MetadataImage getImage();
+
+        void proposeDecision(Consumer<EntryBuilder> decision, Runnable onCommit);
+
+        /** Runs {@code onConfirmed} once it is certain that this controller was the leader after this call. */
+        void confirmLeadership(Runnable onConfirmed);
+
+        void haltController(String reason);
+    }
+
+    private final SnapshotPublisher publisher;
+    private final DeletionJob deletionJob;
+
+    /** Creates the jobs; {@code loop} drops its tasks when the leadership ends, which stops them. */
+    public BucketJobs(
+            NodeEnvironment environment,
+            BucketConfig config,
+            EventLoop loop,
+            Worker worker,
+            ObjectStore store,
+            BucketMetrics metrics,
+            Host host) {
+        BucketContext context = new BucketContext(environment, config, loop, store, metrics, host);
+        this.publisher = new SnapshotPublisher(context, worker);
+        this.deletionJob = new DeletionJob(context, publisher::getPublishedIndex);
+    }
+
+    public void start() {
+        publisher.publishSnapshot();
+        deletionJob.runBatch();
+    }
+
+    /** Notes the records of a committed entry. */
+    public void handleRecords(List<MetadataRecord> records) {
+        publisher.handleRecords(records);
+    }
+}

@@ -1,0 +1,160 @@
+package io.tierlog.controller.bucket;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.tiering.format.ManifestPages;
+import io.tierlog.tiering.format.ObjectKeys;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes queued deletions on the store, with a bounded number of calls in flight. Thread-safe. */
+final class ObjectDeleter {
+    static final int MAX_KEYS_PER_CALL = 1000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ObjectDeleter.class);
+    private static final int CONCURRENCY = 8;
+
+    private final ObjectStore store;
+    private final UUID clusterId;
+    private final BucketMetrics metrics;
+
+    ObjectDeleter(ObjectStore store, UUID clusterId, BucketMetrics metrics) {
+        this.store = store;
+        this.clusterId = clusterId;
+        this.metrics = metrics;
+    }
+
+    /** Runs up to {@link #MAX_KEYS_PER_CALL} deletions, and returns the cause of each failure by deletion id. */
+    CompletableFuture<SortedMap<Long, String>> deleteObjects(List<PendingDeletion> deletions) {
+        SortedMap<Long, String> failures = new ConcurrentSkipListMap<>();
+        Queue<PendingDeletion> remaining = new ConcurrentLinkedQueue<>(deletions);
+        // Multipart uploads are aborted first, because one that completes later would create the object again.
+        return CompletableFuture.allOf(IntStream.range(0, CONCURRENCY)
+                        .mapToObj(_ -> runPreparations(remaining, failures))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> deleteSingleObjects(deletions, failures))
+                .thenApply(_ -> failures);
+    }
+
+    /** Takes deletions from {@code remaining} one by one, and does the part of each that cannot be batched. */
+    private CompletableFuture<Void> runPreparations(Queue<PendingDeletion> remaining, Map<Long, String> failures) {
+        PendingDeletion deletion;
+        do {
+            deletion = remaining.poll();
+        } while (deletion != null
+                && deletion.target() instanceof PendingDeletion.SingleObject
+                && !deletion.reason().isAborted());
+        if (deletion == null) {
+            return CompletableFuture.allOf();
+        }
+        long deletionId = deletion.deletionId();
+        CompletableFuture<Void> preparation = switch (deletion.target()) {
+            case PendingDeletion.SingleObject(OpenUpload object) ->
+                abortMultipartUploads(ObjectKeys.formatKey(clusterId, deletion.partitionId(), object));
+            case PendingDeletion.PageEntries entries -> deletePageEntries(deletion.partitionId(), entries);
+        };
+        return preparation
+                .handle((_, error) -> error == null || recordFailure(failures, deletionId, error))
+                .thenCompose(_ -> runPreparations(remaining, failures));
+    }
+
+    private CompletableFuture<Void> abortMultipartUploads(String key) {
+        return store.listMultipartUploads(key)
+                .thenCompose(uploads -> CompletableFuture.allOf(
+                        uploads.stream().map(store::abortMultipartUpload).toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private CompletableFuture<Void> deletePageEntries(PartitionId partitionId, PendingDeletion.PageEntries entries) {
+        String pageKey = ObjectKeys.formatPageKey(clusterId, partitionId, entries.page());
+        return store.getObject(pageKey)
+                .thenApply(content -> decodePage(partitionId, entries.page(), content))
+                .exceptionallyCompose(error -> {
+                    if (error.getCause() instanceof ObjectStoreException failure
+                            && failure.getReason() == ObjectStoreException.Reason.NOT_FOUND) {
+                        LOG.warn(
+                                "The manifest page {} is missing; any segments that it listed stay in the bucket",
+                                pageKey);
+                        return CompletableFuture.completedFuture(List.of());
+                    }
+                    return CompletableFuture.failedFuture(error);
+                })
+                .thenCompose(segments -> deleteAllKeys(segments.stream()
+                        .filter(entries::includesSegment)
+                        .map(segment -> ObjectKeys.formatSegmentKey(clusterId, partitionId, segment))
+                        .toList()));
+    }
+
+    private CompletableFuture<Void> deleteAllKeys(List<String> keys) {
+        if (keys.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        int count = Math.min(keys.size(), MAX_KEYS_PER_CALL);
+        return deleteKeys(keys.subList(0, count))
+                .thenCompose(failedKeys -> failedKeys.isEmpty()
+                        ? deleteAllKeys(keys.subList(count, keys.size()))
+                        : CompletableFuture.failedFuture(
+                                new IOException("The store did not delete " + failedKeys.getFirst())));
+    }
+
+    private CompletableFuture<?> deleteSingleObjects(List<PendingDeletion> deletions, Map<Long, String> failures) {
+        Map<Long, String> keysById = new LinkedHashMap<>();
+        for (PendingDeletion deletion : deletions) {
+            if (deletion.target() instanceof PendingDeletion.SingleObject(OpenUpload object)) {
+                keysById.put(deletion.deletionId(), ObjectKeys.formatKey(clusterId, deletion.partitionId(), object));
+            }
+        }
+        if (keysById.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        return deleteKeys(keysById.values().stream().distinct().toList()).handle((failedKeys, error) -> {
+            Set<String> failedKeySet = error == null ? new HashSet<>(failedKeys) : Set.of();
+            keysById.forEach((deletionId, key) -> {
+                if (error != null) {
+                    recordFailure(failures, deletionId, error);
+                } else if (failedKeySet.contains(key)) {
+                    failures.put(deletionId, "The store did not delete " + key);
+                }
+            });
+            return failures;
+        });
+    }
+
+    private CompletableFuture<List<String>> deleteKeys(List<String> keys) {
+        return store.deleteObjects(keys).thenApply(failedKeys -> {
+            metrics.deletedObjectCount().add((long) keys.size() - failedKeys.size());
+            return failedKeys;
+        });
+    }
+
+    private static boolean recordFailure(Map<Long, String> failures, long deletionId, Throwable error) {
+        failures.put(deletionId, String.valueOf(error instanceof CompletionException ? error.getCause() : error));
+        return false;
+    }
+
+    private static List<RemoteSegment> decodePage(PartitionId partitionId, PageReference page, byte[] content) {
+        try {
+            return ManifestPages.decodePage(partitionId, page, content);
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
+    }
+}

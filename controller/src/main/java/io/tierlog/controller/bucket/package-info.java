@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.controller.bucket;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,145 @@
+package io.tierlog.controller.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Timer;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Calls the Raft ports of controllers, over one connection per address. Thread-safe; {@code loop} owns the state. */
+final class PeerClient {
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final Map<Endpoint, PeerConnection> connections = new HashMap<>();
+    private long nextCallId;
+
+    PeerClient(NodeEnvironment environment, EventLoop loop) {
+        this.environment = environment;
+        this.loop = loop;
+    }
+
+    /** Sends {@code request} and blocks until the reply arrives. */
+    <R extends PeerMessage> R callPeer(Endpoint address, PeerMessage request, Class<R> replyType, Duration timeout)
+            throws IOException {
+        return awaitReply(address, startCall(address, request, timeout), replyType, timeout);
+    }
+
+    MemberReport fetchReport(Endpoint address) throws IOException {
+        return callPeer(address, new PeerMessage.GetReport(), PeerMessage.Report.class, REPORT_TIMEOUT)
+                .report();
+    }
+
+    /** Asks all {@code addresses} in parallel, and returns the reports of those that answer. */
+    Map<Endpoint, MemberReport> fetchReports(Collection<Endpoint> addresses) throws InterruptedIOException {
+        Map<Endpoint, CompletableFuture<PeerMessage>> calls = new LinkedHashMap<>();
+        addresses.forEach(address ->
+                calls.computeIfAbsent(address, _ -> startCall(address, new PeerMessage.GetReport(), REPORT_TIMEOUT)));
+        Map<Endpoint, MemberReport> reports = new LinkedHashMap<>();
+        for (Map.Entry<Endpoint, CompletableFuture<PeerMessage>> call : calls.entrySet()) {
+            if (awaitMessage(call.getValue(), REPORT_TIMEOUT) instanceof PeerMessage.Report(MemberReport report)) {
+                reports.put(call.getKey(), report);
+            }
+        }
+        return reports;
+    }
+
+    private CompletableFuture<PeerMessage> startCall(Endpoint address, PeerMessage request, Duration timeout) {
+        CompletableFuture<PeerMessage> reply = new CompletableFuture<>();
+        loop.execute(
+                () -> connections.computeIfAbsent(address, PeerConnection::new).sendRequest(request, reply, timeout));
+        return reply;
+    }
+
+    private static <R extends PeerMessage> R awaitReply(
+            Endpoint address, CompletableFuture<PeerMessage> call, Class<R> replyType, Duration timeout)
+            throws IOException {
+        PeerMessage reply = awaitMessage(call, timeout);
+        if (replyType.isInstance(reply)) {
+            return replyType.cast(reply);
+        }
+        throw new PeerCallException("Controller at %s: %s"
+                .formatted(
+                        address,
+                        reply instanceof PeerMessage.Failure(String message)
+                                ? message
+                                : "unexpected reply " + reply.getClass().getSimpleName()));
+    }
+
+    private static PeerMessage awaitMessage(CompletableFuture<PeerMessage> call, Duration timeout)
+            throws InterruptedIOException {
+        try {
+            // The loop enforces the timeout; this longer one matters only when the loop has stopped.
+            return call.get(2 * timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while waiting for another controller");
+        } catch (ExecutionException | TimeoutException e) {
+            return new PeerMessage.Failure(e.toString());
+        }
+    }
+
+    private record PendingCall(CompletableFuture<PeerMessage> reply, Timer timer) {}
+
+    private final class PeerConnection implements ConnectionHandler {
+        private final Endpoint address;
+        private final Connection connection;
+        private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
+
+        PeerConnection(Endpoint address) {
+            this.address = address;
+            this.connection = environment.network().connect(address, 0, loop, this);
+        }
+
+        void sendRequest(PeerMessage request, CompletableFuture<PeerMessage> reply, Duration timeout) {
+            long callId = nextCallId++;
+            Timer timer =
+                    loop.schedule(timeout, () -> closeConnection("no reply within " + timeout.toMillis() + " ms"));
+            pendingCalls.put(callId, new PendingCall(reply, timer));
+            connection.send(new PeerEnvelope(callId, request).encodeFrame());
+        }
+
+        @Override
+        public void onFrame(ByteBuf frame) {
+            try {
+                PeerEnvelope envelope = PeerEnvelope.decodeFrame(frame);
+                PendingCall call = pendingCalls.remove(envelope.callId());
+                if (call != null) {
+                    call.timer().cancel();
+                    call.reply().complete(envelope.message());
+                }
+            } catch (IOException e) {
+                closeConnection(e.toString());
+            }
+        }
+
+        @Override
+        public void onClosed() {
+            closeConnection("the connection was refused or closed");
+        }
+
+        private void closeConnection(String reason) {
+            connection.close();
+            connections.remove(address, this);
+            for (PendingCall call : pendingCalls.values()) {
+                call.timer().cancel();
+                call.reply().complete(new PeerMessage.Failure(reason));
+            }
+            pendingCalls.clear();
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.tierlog.controller.raft;
+
+import io.tierlog.common.Endpoint;
+
+/** The requests and replies on the Raft port. The names of the records are part of the wire format. */
+sealed interface PeerMessage {
+    /** The Raft RPCs. */
+    enum RaftMethod {
+        REQUEST_VOTE,
+        APPEND_ENTRIES,
+        INSTALL_SNAPSHOT,
+        START_LEADER_ELECTION
+    }
+
+    /** A Ratis protocol buffer for the peer {@code destinationPeerId}; answered by {@link RaftReply}. */
+    record RaftCall(RaftMethod method, String destinationPeerId, String lineage, byte[] request)
+            implements PeerMessage {}
+
+    record RaftReply(byte[] reply) implements PeerMessage {}
+
+    /** Answered by {@link Report}. */
+    record GetReport() implements PeerMessage {}
+
+    record Report(MemberReport report) implements PeerMessage {}
+
+    /** Asks the leader to add the sender's new peer id. This and the following requests are answered by {@link Done}. */
+    record Join(int nodeId) implements PeerMessage {}
+
+    record AddMember(int nodeId, Endpoint raftAddress) implements PeerMessage {}
+
+    record RemoveMember(int nodeId) implements PeerMessage {}
+
+    record OverrideVoteGate() implements PeerMessage {}
+
+    record Done() implements PeerMessage {}
+
+    /** The reply to any request that failed. */
+    record Failure(String message) implements PeerMessage {}
+}

@@ -1,0 +1,102 @@
+package io.tierlog.controller.raft;
+
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.io.Disk;
+import io.tierlog.metadata.codec.MetadataCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SortedMap;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one controller. Its peer id lives and dies with its log, so an empty log never votes under an old id. */
+final class RaftDirectory {
+    private static final BlobFormat IDENTITY_FORMAT = new BlobFormat("controller identity", 0x544C4349, 1);
+
+    /** The peer id suffix of the members of a new quorum, which each of them must know without communication. */
+    private static final String INITIAL_SUFFIX = "initial";
+
+    /**
+     * @param initialMembers the voters before the first log entry; empty for a controller that joins an existing quorum
+     * @param removed an operator removed this controller, so it does not ask to be added
+     */
+    record Identity(String peerId, List<QuorumMember> initialMembers, boolean removed) {}
+
+    private final Disk disk;
+    private final Path dataDirectory;
+    private final Path quorumDirectory;
+    private final Path identityPath;
+
+    RaftDirectory(Disk disk, Path dataDirectory) {
+        this.disk = disk;
+        this.dataDirectory = dataDirectory.toAbsolutePath();
+        this.quorumDirectory = this.dataDirectory.resolve("quorum");
+        this.identityPath = quorumDirectory.resolve("identity");
+    }
+
+    Path getLogDirectory() {
+        return quorumDirectory.resolve("log");
+    }
+
+    Path getInitialSnapshotPath() {
+        return quorumDirectory.resolve("initial-snapshot");
+    }
+
+    /** Throws if this directory has ever been formatted or joined a quorum. */
+    void requireUnused() throws IOException {
+        if (disk.exists(identityPath) || disk.exists(getLogDirectory())) {
+            throw new IOException("Cannot format data.directory=%s: it already holds a controller's metadata log"
+                    .formatted(dataDirectory));
+        }
+    }
+
+    /** Makes {@code nodeId} a member of a new quorum of {@code raftAddresses}. */
+    void formatDirectory(int nodeId, SortedMap<Integer, Endpoint> raftAddresses, byte @Nullable [] initialSnapshot)
+            throws IOException {
+        requireUnused();
+        if (!raftAddresses.containsKey(nodeId)) {
+            throw new IOException("Cannot format node.id=%d: controllers lists only the ids %s"
+                    .formatted(nodeId, raftAddresses.keySet()));
+        }
+        disk.createDirectoriesDurably(quorumDirectory);
+        disk.delete(getInitialSnapshotPath());
+        if (initialSnapshot != null) {
+            disk.replaceFile(getInitialSnapshotPath(), initialSnapshot);
+        }
+        List<QuorumMember> members = raftAddresses.entrySet().stream()
+                .map(entry ->
+                        new QuorumMember(QuorumMember.formatPeerId(entry.getKey(), INITIAL_SUFFIX), entry.getValue()))
+                .toList();
+        writeIdentity(new Identity(QuorumMember.formatPeerId(nodeId, INITIAL_SUFFIX), members, false));
+    }
+
+    /** Returns the stored identity, or null if there is none. */
+    @Nullable
+    Identity readIdentity() throws IOException {
+        if (!disk.exists(identityPath)) {
+            return null;
+        }
+        return MetadataCodec.decodeValue(
+                IDENTITY_FORMAT
+                        .decode(disk.readFile(identityPath), identityPath)
+                        .payload(),
+                Identity.class);
+    }
+
+    /** Moves the present files to {@code quorum.discarded}, and starts an empty directory with {@code identity}. */
+    void replaceIdentity(Identity identity) throws IOException {
+        if (disk.exists(quorumDirectory)) {
+            Path discardedDirectory = dataDirectory.resolve("quorum.discarded");
+            FileUtils.deleteFully(discardedDirectory);
+            disk.rename(quorumDirectory, discardedDirectory);
+        }
+        disk.createDirectoriesDurably(quorumDirectory);
+        writeIdentity(identity);
+    }
+
+    private void writeIdentity(Identity identity) throws IOException {
+        disk.replaceFile(identityPath, IDENTITY_FORMAT.encode(MetadataCodec.encodeValue(identity)));
+    }
+}

@@ -1,0 +1,153 @@
+package io.tierlog.controller.raft;
+
+import io.tierlog.common.io.Disk;
+import io.tierlog.controller.ConsensusLog;
+import io.tierlog.metadata.MetadataPosition;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Adapts a {@link ConsensusLog.StateMachine} to Ratis, and keeps its snapshots in files. */
+final class RatisStateMachine extends BaseStateMachine {
+    /** The reply to an entry that was accepted. */
+    static final Message ACCEPTED = Message.valueOf("accepted");
+
+    /** The position at which the initial snapshot of a restored cluster is installed. */
+    private static final TermIndex INITIAL_SNAPSHOT_POSITION = TermIndex.valueOf(1, 0);
+
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final ConsensusLog.StateMachine delegate;
+    private final Disk disk;
+    private final Path initialSnapshotPath;
+    private final Runnable roleChangeListener;
+    private final Consumer<Throwable> failureHandler;
+
+    RatisStateMachine(
+            ConsensusLog.StateMachine delegate,
+            Disk disk,
+            Path initialSnapshotPath,
+            Runnable roleChangeListener,
+            Consumer<Throwable> failureHandler) {
+        this.delegate = delegate;
+        this.disk = disk;
+        this.initialSnapshotPath = initialSnapshotPath;
+        this.roleChangeListener = roleChangeListener;
+        this.failureHandler = failureHandler;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        if (disk.exists(initialSnapshotPath)) {
+            if (storage.getLatestSnapshot() == null) {
+                writeSnapshot(INITIAL_SNAPSHOT_POSITION, disk.readFile(initialSnapshotPath));
+            }
+            disk.delete(initialSnapshotPath);
+        }
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycleState() == LifeCycle.State.RUNNING) {
+            getLifeCycle().transition(LifeCycle.State.PAUSING);
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        boolean accepted;
+        try {
+            accepted = delegate.applyEntry(
+                    new MetadataPosition(entry.getTerm(), entry.getIndex()),
+                    entry.getStateMachineLogEntry().getLogData().toByteArray());
+        } catch (IOException | RuntimeException e) {
+            failureHandler.accept(e);
+            throw new IllegalStateException("Cannot apply the metadata entry at index=" + entry.getIndex(), e);
+        }
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(accepted ? ACCEPTED : Message.EMPTY);
+    }
+
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex position = getLastAppliedTermIndex();
+        writeSnapshot(position, delegate.encodeSnapshot());
+        return position.getIndex();
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        roleChangeListener.run();
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        roleChangeListener.run();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        failureHandler.accept(new IOException("Cannot write the metadata log", cause));
+    }
+
+    @Override
+    public void notifyServerShutdown(RoleInfoProto roleInfo, boolean allServers) {
+        failureHandler.accept(new IllegalStateException(
+                "This controller has left the quorum: it was removed, or its metadata log failed"));
+    }
+
+    private void writeSnapshot(TermIndex position, byte[] snapshot) throws IOException {
+        File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+        disk.replaceFile(file.toPath(), snapshot);
+        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(
+                new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), position));
+    }
+
+    private void loadSnapshot() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        if (snapshot == null) {
+            delegate.restoreSnapshot(null);
+            return;
+        }
+        Path path = snapshot.getFile().getPath();
+        // A snapshot from the leader replaces the whole directory, and Ratis syncs neither directory.
+        Path directory = Objects.requireNonNull(path.getParent());
+        disk.syncDirectory(directory);
+        disk.syncDirectory(Objects.requireNonNull(directory.getParent()));
+        delegate.restoreSnapshot(disk.readFile(path));
+        setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.controller.raft;
+
+import org.jspecify.annotations.NullMarked;

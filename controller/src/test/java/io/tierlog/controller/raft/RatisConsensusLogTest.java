@@ -1,0 +1,415 @@
+package io.tierlog.controller.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.system.FileSystemDisk;
+import io.tierlog.common.system.SystemEnvironment;
+import io.tierlog.controller.raft.MemberReport.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RatisConsensusLogTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(150);
+
+    @TempDir
+    private Path directory;
+
+    private final SortedMap<Integer, Endpoint> addresses = new TreeMap<>();
+    private final List<RaftTestNode> nodes = new ArrayList<>();
+    private final List<String> acknowledgedEntries = new ArrayList<>();
+    private final SystemEnvironment clientSystem = SystemEnvironment.create();
+    private QuorumClient client;
+
+    @BeforeEach
+    void createNodes() {
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            addresses.put(nodeId, findFreeAddress());
+        }
+        addresses.keySet().forEach(nodeId -> nodes.add(createNode(nodeId, addresses)));
+        client = new QuorumClient(
+                clientSystem.getEnvironment(),
+                addresses.values().stream()
+                        .map(RatisConsensusLogTest::toRpcAddress)
+                        .toList());
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        for (RaftTestNode node : nodes) {
+            node.stop();
+        }
+        clientSystem.close();
+        nodes.forEach(node -> assertThat(node.fatalErrors).isEmpty());
+    }
+
+    @Test
+    void keepsEntriesThroughSnapshotsPurgesAndRestarts() throws Exception {
+        startQuorum();
+        RaftTestNode laggingNode = findFollower();
+        laggingNode.stop();
+        appendEntries(150);
+        laggingNode.start();
+        waitUntilAllNodesAgree();
+        waitForLeader().getLog().resignLeadership();
+        appendEntries(5);
+        for (RaftTestNode node : nodes) {
+            node.stop();
+        }
+        assertThat(listFiles(laggingNode, "log_0-")).isEmpty();
+        assertThat(listFiles(laggingNode, "snapshot.")).isNotEmpty();
+        startNodes();
+        appendEntries(1);
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void formsNoQuorumWithoutFormatAndRefusesSecondFormat() throws Exception {
+        startNodes();
+        assertNoLeaderIsElected();
+        assertThat(client.describeQuorum())
+                .hasSize(3)
+                .allMatch(status -> status.report().role() == Role.UNFORMATTED);
+        nodes.getFirst().stop();
+        nodes.getFirst().format();
+        assertThatThrownBy(nodes.getFirst()::format).hasMessageContaining("already holds");
+    }
+
+    @Test
+    void erasedMemberRejoinsUnderNewPeerIdAndVotes() throws Exception {
+        startQuorum();
+        appendEntries(100);
+        RaftTestNode erasedNode = findFollower();
+        erasedNode.stop();
+        erasedNode.eraseDisk();
+        erasedNode.start();
+        waitUntilAllNodesVote();
+        assertThat(erasedNode.getLog().createReport().peerId()).doesNotContain("initial");
+        nodes.stream()
+                .filter(node -> !node.equals(erasedNode))
+                .findFirst()
+                .orElseThrow()
+                .stop();
+        appendEntries(3);
+        waitUntil(() -> erasedNode.entries.containsAll(acknowledgedEntries));
+    }
+
+    @Test
+    void memberWithDamagedIdentityRejoinsAfterFullStop() throws Exception {
+        startQuorum();
+        appendEntries(10);
+        for (RaftTestNode node : nodes) {
+            node.stop();
+        }
+        Files.writeString(listFiles(nodes.getFirst(), "identity").getFirst(), "not the contents of an identity file");
+        startNodes();
+        waitUntilAllNodesVote();
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void memberWithDamagedLogSegmentCatchesUp() throws Exception {
+        startQuorum();
+        appendEntries(20);
+        waitUntilAllNodesAgree();
+        RaftTestNode damagedNode = findFollower();
+        damagedNode.stop();
+        Path segment = listFiles(damagedNode, "log_0-").getFirst();
+        byte[] content = Files.readAllBytes(segment);
+        content[content.length / 2] ^= 1;
+        Files.write(segment, content);
+        damagedNode.start();
+        waitUntilAllNodesVote();
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void voteGateKeepsEntriesThatAnOldCopyHasForgotten() throws Exception {
+        rollBackAcknowledgingMember(false);
+        assertNoLeaderIsElected();
+        assertThat(nodes.get(1).getLog().createReport().role()).isEqualTo(Role.GATED);
+        nodes.getFirst().start();
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void voteGateKeepsEntriesWhenErasedMemberIsFormattedAgain() throws Exception {
+        rollBackAcknowledgingMember(true);
+        assertNoLeaderIsElected();
+        nodes.getFirst().start();
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void losesEntriesOfOldCopyWithoutVoteGate() throws Exception {
+        rollBackAcknowledgingMember(false);
+        client.overrideVoteGate(2);
+        client.overrideVoteGate(3);
+        assertThat(waitForLeader().entries).doesNotContain(acknowledgedEntries.getLast());
+    }
+
+    @Test
+    void openedGateStillRefusesVotesForShorterLogs() throws Exception {
+        rollBackAcknowledgingMember(false);
+        nodes.getFirst().start();
+        waitUntil(() ->
+                nodes.stream().noneMatch(node -> node.getLog().createReport().role() == Role.GATED));
+        nodes.getFirst().stop();
+        Thread.sleep(ELECTION_TIMEOUT.multipliedBy(10));
+        nodes.getFirst().start();
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void oldCopyCatchesUpUnderRunningLeader() throws Exception {
+        startQuorum();
+        appendEntries(5);
+        RaftTestNode follower = findFollower();
+        follower.stop();
+        follower.copyDiskTo(directory.resolve("copy"));
+        follower.start();
+        appendEntries(10);
+        waitUntilAllNodesAgree();
+        follower.stop();
+        follower.restoreDiskFrom(directory.resolve("copy"));
+        follower.start();
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void oldCopyOfReplacedPeerIdRejoins() throws Exception {
+        startQuorum();
+        appendEntries(5);
+        RaftTestNode follower = findFollower();
+        follower.stop();
+        follower.copyDiskTo(directory.resolve("copy"));
+        follower.eraseDisk();
+        follower.start();
+        waitUntilAllNodesVote();
+        follower.stop();
+        follower.restoreDiskFrom(directory.resolve("copy"));
+        follower.start();
+        appendEntries(5);
+        waitUntilAllNodesVote();
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void addsAndRemovesMemberOnRequest() throws Exception {
+        startQuorum();
+        appendEntries(5);
+        SortedMap<Integer, Endpoint> extendedAddresses = new TreeMap<>(addresses);
+        extendedAddresses.put(4, findFreeAddress());
+        RaftTestNode addedNode = createNode(4, extendedAddresses);
+        nodes.add(addedNode);
+        addedNode.start();
+        waitUntil(() -> addedNode.getLog().createReport().role() == Role.JOINING);
+        waitUntil(() -> succeeds(() -> client.addMember(4, toRpcAddress(extendedAddresses.get(4)))));
+        waitUntilAllNodesAgree();
+
+        RaftTestNode removedNode = nodes.getFirst();
+        removedNode.stop();
+        waitUntil(() -> succeeds(() -> client.removeMember(1)));
+        removedNode.start();
+        waitUntil(() -> removedNode.getLog().createReport().role() == Role.JOINING);
+        appendEntries(5);
+        assertThat(client.describeQuorum())
+                .filteredOn(QuorumClient.MemberStatus::voter)
+                .extracting(QuorumClient.MemberStatus::nodeId)
+                .containsExactly(2, 3, 4);
+    }
+
+    @Test
+    void restoredMemberTakesInEmptyMembersAndIgnoresOtherLineage() throws Exception {
+        startQuorum();
+        appendEntries(5);
+        for (RaftTestNode node : nodes) {
+            node.stop();
+        }
+        nodes.get(0).eraseDisk();
+        nodes.get(1).eraseDisk();
+        nodes.get(0).lineage = "restored";
+        nodes.get(2).lineage = "original";
+        RatisConsensusLog.formatSoleMember(
+                new FileSystemDisk(), nodes.getFirst().config, "from the bucket".getBytes(StandardCharsets.UTF_8));
+        acknowledgedEntries.clear();
+        acknowledgedEntries.add("from the bucket");
+        startNodes();
+        appendEntries(3);
+        waitUntil(() -> nodes.get(1).entries.containsAll(acknowledgedEntries));
+        assertThat(nodes.get(2).entries).doesNotContain("from the bucket");
+
+        nodes.get(2).stop();
+        nodes.get(2).eraseDisk();
+        nodes.get(2).lineage = "";
+        nodes.get(2).start();
+        waitUntilAllNodesVote();
+        waitUntilAllNodesAgree();
+    }
+
+    /** Leaves node 1 stopped as the only holder of entries that it committed with node 2, and starts nodes 2 and 3. */
+    private void rollBackAcknowledgingMember(boolean formatAgain) throws Exception {
+        startQuorum();
+        appendEntries(5);
+        waitUntilAllNodesAgree();
+        RaftTestNode forgetfulNode = nodes.get(1);
+        forgetfulNode.stop();
+        forgetfulNode.copyDiskTo(directory.resolve("copy"));
+        forgetfulNode.start();
+        waitUntilAllNodesVote();
+        nodes.get(2).stop();
+        appendEntries(10);
+        nodes.get(0).stop();
+        forgetfulNode.stop();
+        if (formatAgain) {
+            forgetfulNode.eraseDisk();
+            forgetfulNode.format();
+        } else {
+            forgetfulNode.restoreDiskFrom(directory.resolve("copy"));
+        }
+        forgetfulNode.start();
+        nodes.get(2).start();
+    }
+
+    private RaftTestNode createNode(int nodeId, SortedMap<Integer, Endpoint> raftAddresses) {
+        return new RaftTestNode(new RaftConfig(
+                nodeId,
+                directory.resolve("node-" + nodeId),
+                raftAddresses.get(nodeId),
+                raftAddresses,
+                ELECTION_TIMEOUT,
+                64,
+                1024));
+    }
+
+    private void startQuorum() throws Exception {
+        for (RaftTestNode node : nodes) {
+            node.format();
+        }
+        startNodes();
+        waitUntilAllNodesVote();
+    }
+
+    private void startNodes() throws IOException {
+        for (RaftTestNode node : nodes) {
+            node.start();
+        }
+    }
+
+    private void appendEntries(int count) throws InterruptedException {
+        for (int index = 0; index < count; index++) {
+            String entry = "entry-" + acknowledgedEntries.size();
+            waitUntil(() -> nodes.stream()
+                    .filter(RaftTestNode::isLeader)
+                    .anyMatch(leader -> leader.getLog()
+                            .appendEntry(entry.getBytes(StandardCharsets.UTF_8))
+                            .exceptionally(_ -> false)
+                            .join()));
+            acknowledgedEntries.add(entry);
+        }
+    }
+
+    private RaftTestNode waitForLeader() throws InterruptedException {
+        List<RaftTestNode> leaders = new ArrayList<>();
+        waitUntil(() ->
+                leaders.addAll(nodes.stream().filter(RaftTestNode::isLeader).toList()));
+        return leaders.getFirst();
+    }
+
+    private RaftTestNode findFollower() throws InterruptedException {
+        RaftTestNode leader = waitForLeader();
+        return nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    }
+
+    private void assertNoLeaderIsElected() throws InterruptedException {
+        Thread.sleep(ELECTION_TIMEOUT.multipliedBy(10));
+        assertThat(nodes).noneMatch(RaftTestNode::isLeader);
+    }
+
+    private void waitUntilAllNodesVote() throws InterruptedException {
+        waitUntil(() -> {
+            List<MemberReport> reports =
+                    nodes.stream().map(node -> node.getLog().createReport()).toList();
+            return nodes.stream().anyMatch(RaftTestNode::isLeader)
+                    && reports.stream()
+                            .allMatch(report -> (report.role() == Role.LEADER || report.role() == Role.FOLLOWER)
+                                    && report.previousMembers().isEmpty()
+                                    && reports.stream().allMatch(other -> report.hasVoter(other.peerId())));
+        });
+    }
+
+    /** An append that was repeated after an unknown outcome may appear twice. */
+    private void waitUntilAllNodesAgree() throws InterruptedException {
+        waitUntil(() -> nodes.stream()
+                .allMatch(node -> node.entries.stream().distinct().toList().equals(acknowledgedEntries)));
+    }
+
+    private void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new AssertionError("Timed out with "
+                        + nodes.stream()
+                                .map(node -> node.getLog() == null
+                                        ? "stopped"
+                                        : node.entries.size() + " entries, "
+                                                + node.getLog().createReport())
+                                .toList());
+            }
+            Thread.sleep(10);
+        }
+    }
+
+    private interface QuorumCall {
+        void run() throws IOException;
+    }
+
+    private static boolean succeeds(QuorumCall call) {
+        try {
+            call.run();
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static List<Path> listFiles(RaftTestNode node, String namePrefix) throws IOException {
+        try (Stream<Path> paths = Files.walk(node.config.dataDirectory())) {
+            return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix))
+                    .toList();
+        }
+    }
+
+    private static Endpoint toRpcAddress(Endpoint raftAddress) {
+        return new Endpoint(raftAddress.host(), raftAddress.port() - 1);
+    }
+
+    private static Endpoint findFreeAddress() {
+        while (true) {
+            try (ServerSocket socket = new ServerSocket(
+                    ThreadLocalRandom.current().nextInt(20_000, 32_000), 1, InetAddress.getLoopbackAddress())) {
+                return new Endpoint("127.0.0.1", socket.getLocalPort());
+            } catch (IOException e) {
+                // The port is in use; another one is drawn.
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.tierlog.metadata.wire;
+
+import io.tierlog.metadata.decision.BrokerStart;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a broker sends to a controller. A broker is connected to every controller, and opens a session with the one that
+ * announces itself as active: {@link Hello}, then a snapshot or deltas up to {@link ControllerMessage.Synchronized},
+ * then {@link Register} unless its image already has its registration, then requests.
+ */
+public sealed interface BrokerMessage {
+    MessageCodec<BrokerMessage> CODEC = new MessageCodec<>(BrokerMessage.class);
+
+    /**
+     * Opens a session.
+     *
+     * @param sessionNumber increases with each session of one start, so that a delayed message cannot replace a later one
+     * @param highestApplied the last entry that this broker's directory has seen, if any
+     * @param hasImage whether the broker holds the image at {@code highestApplied}, so that deltas are sufficient
+     */
+    record Hello(
+            int brokerId,
+            UUID startId,
+            long sessionNumber,
+            @Nullable AppliedPosition highestApplied,
+            boolean hasImage,
+            long wallClockMs)
+            implements BrokerMessage {}
+
+    /** A sign of life. With {@code stopping}, the broker asks to be relieved of leadership and ISR membership. */
+    record Heartbeat(long wallClockMs, boolean stopping) implements BrokerMessage {}
+
+    /**
+     * Replaces the registration with {@code previousBrokerEpoch} (-1 for none). It is ignored if that is not the current
+     * one, so that the delayed message of a dead process cannot replace its successor.
+     */
+    record Register(BrokerStart start, long previousBrokerEpoch) implements BrokerMessage {}
+
+    record Request(long requestId, ControllerRequest<?> request) implements BrokerMessage {}
+}

@@ -1,0 +1,32 @@
+package io.tierlog.metadata.wire;
+
+import io.tierlog.metadata.MetadataPosition;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What a controller sends to a broker; see {@link BrokerMessage}. A reply follows the delta of its decision. */
+public sealed interface ControllerMessage {
+    MessageCodec<ControllerMessage> CODEC = new MessageCodec<>(ControllerMessage.class);
+
+    /** The status of a controller that accepts sessions. A status is sent on connection, on change, and periodically. */
+    record Active(UUID clusterId, int generation, long term) implements ControllerMessage {}
+
+    /** The status of any other controller; {@code haltReason} is set if it refuses to become active. */
+    record Standby(@Nullable String haltReason) implements ControllerMessage {}
+
+    /** A part of an encoded image, whose last entry has {@code leadershipId}. */
+    record SnapshotChunk(byte[] content, boolean last, long leadershipId) implements ControllerMessage {}
+
+    /** An accepted entry that changed the image. */
+    record Delta(MetadataPosition position, LogEntry entry) implements ControllerMessage {}
+
+    /** The broker has the controller's current image, and receives each further delta as it commits. */
+    record Synchronized() implements ControllerMessage {}
+
+    record RegistrationRefused(String message) implements ControllerMessage {}
+
+    /** The result of a committed request, in the format of {@link MetadataCodec#encodeResult}. */
+    record Result(long requestId, byte[] result) implements ControllerMessage {}
+
+    record Rejection(long requestId, short errorCode, String message) implements ControllerMessage {}
+}

@@ -1,0 +1,22 @@
+package io.tierlog.metadata.wire;
+
+import io.tierlog.metadata.MetadataRecord;
+import java.util.List;
+
+/**
+ * One entry of the metadata log. It is accepted only in {@code term} and directly on the image with {@code baseIndex},
+ * on which its records were decided.
+ *
+ * @param leadershipId a random value for each period in which one controller is active. Unlike a term, it is not used
+ *     again after all controllers have been rolled back
+ * @param wallClockMs the nodes' wall-clock time that corresponds to the cluster time after this entry, or {@link
+ *     #UNKNOWN_WALL_CLOCK}
+ */
+public record LogEntry(long term, long leadershipId, long baseIndex, long wallClockMs, List<MetadataRecord> records) {
+    public static final long UNKNOWN_WALL_CLOCK = -1;
+
+    /** Returns whether the entry changes more than the cluster time. */
+    public boolean hasDecisions() {
+        return !records.stream().allMatch(MetadataRecord.ClusterTimeAdvanced.class::isInstance);
+    }
+}

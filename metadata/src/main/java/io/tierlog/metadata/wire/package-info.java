@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.metadata.wire;
+
+import org.jspecify.annotations.NullMarked;
