@@ -1,0 +1,164 @@
+package io.tierlog.broker;
+
+import io.tierlog.broker.control.MetadataClient;
+import io.tierlog.broker.control.MetadataClientConfig;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.replication.ShardContext;
+import io.tierlog.replication.ShardReplication;
+import io.tierlog.storage.DiskStorage;
+import io.tierlog.storage.LocalStorage;
+import io.tierlog.tiering.BrokerTiering;
+import io.tierlog.tiering.ShardTiering;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One broker without its Kafka protocol layer: storage, shards, replication, tiering and the metadata client. */
+public final class Broker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Broker.class);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final int MAX_RANGE_BYTES = 512 << 10;
+
+    private final NodeEnvironment environment;
+    private final LocalStorage storage;
+    private final MetadataClient metadataClient;
+    private final BrokerTiering tiering;
+    private final Worker diskReader;
+    private final List<Shard> shards = new ArrayList<>();
+    private final List<LogService> logServices = new ArrayList<>();
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    /** Owned by the metadata client's event loop. */
+    private boolean registered;
+
+    private Broker(NodeEnvironment environment, BrokerConfig config, ObjectStore objectStore) throws IOException {
+        this.environment = environment;
+        List<EventLoop> loops = IntStream.range(0, config.shardCount())
+                .mapToObj(index -> environment.threads().createEventLoop("shard-" + index))
+                .toList();
+        this.storage = DiskStorage.open(environment, config.storage(), loops);
+        this.metadataClient = new MetadataClient(
+                environment,
+                new MetadataClientConfig(
+                        config.brokerId(),
+                        config.controllers(),
+                        config.dataDirectory(),
+                        storage.getDirectoryId(),
+                        storage.isDamaged(),
+                        config.clientAddress(),
+                        config.replicationAddress(),
+                        config.rack(),
+                        config.shardCount()),
+                this::distributeImage);
+        this.tiering = new BrokerTiering(environment, config.tiering(), objectStore, metadataClient, storage);
+        this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
+        for (int index = 0; index < config.shardCount(); index++) {
+            ShardTiering shardTiering = tiering.createShardTiering(loops.get(index));
+            shards.add(new Shard(
+                    index,
+                    new ShardContext(
+                            config.brokerId(),
+                            environment,
+                            loops.get(index),
+                            storage.getLogStore(index),
+                            metadataClient,
+                            diskReader,
+                            shardTiering::getDiskPressure,
+                            Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes())),
+                    shardTiering,
+                    config));
+        }
+        shards.forEach(shard -> logServices.add(new ShardLogService(shard, shards)));
+    }
+
+    /** Recovers the data directory, which blocks, and then registers with the controller in the background. */
+    public static Broker start(NodeEnvironment environment, BrokerConfig config, ObjectStore objectStore)
+            throws IOException {
+        Broker broker = new Broker(environment, config, objectStore);
+        environment
+                .network()
+                .listen(
+                        config.replicationListenAddress(),
+                        ShardReplication.createServices(broker.shards.stream()
+                                .map(Shard::getReplication)
+                                .toList()));
+        broker.metadataClient.start();
+        return broker;
+    }
+
+    /** Completes when every shard has applied its first image. No {@link LogService} may be used before. */
+    public CompletableFuture<Void> whenReady() {
+        return ready;
+    }
+
+    /** Returns the log service of each shard, in shard order. */
+    public List<LogService> getLogServices() {
+        return List.copyOf(logServices);
+    }
+
+    public MetadataClient getControllerClient() {
+        return metadataClient;
+    }
+
+    public BrokerTiering getTiering() {
+        return tiering;
+    }
+
+    public LocalStorage getStorage() {
+        return storage;
+    }
+
+    /** Moves leadership and ISR membership to other brokers, if a controller answers in time, and writes a checkpoint. */
+    public CompletableFuture<Void> stopGracefully() {
+        CompletableFuture<Void> handover = new CompletableFuture<>();
+        EventLoop loop = shards.getFirst().getLoop();
+        loop.execute(() -> loop.schedule(HANDOVER_TIMEOUT, () -> {
+            if (handover.complete(null)) {
+                LOGGER.warn(
+                        "Stopping without a handover: no controller answered within {} s",
+                        HANDOVER_TIMEOUT.toSeconds());
+            }
+        }));
+        metadataClient.requestShutdown().thenRun(() -> handover.complete(null));
+        return handover.thenCompose(ignored -> CompletableFuture.allOf(shards.stream()
+                .map(shard ->
+                        shard.callOnShard(() -> shard.getContext().logStore().writeCheckpoint()))
+                .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private void distributeImage(MetadataImage image, long brokerEpoch) {
+        if (registered) {
+            shards.forEach(shard -> shard.getLoop().execute(() -> shard.applyImage(image, brokerEpoch)));
+            return;
+        }
+        registered = true;
+        AtomicInteger remainingShardCount = new AtomicInteger(shards.size());
+        shards.forEach(shard -> shard.getLoop().execute(() -> {
+            shard.applyImage(image, brokerEpoch);
+            if (remainingShardCount.decrementAndGet() == 0) {
+                ready.complete(null);
+            }
+        }));
+        if (storage.isDamaged()) {
+            // The controller has now withdrawn this broker's eligibility, so the report need not be repeated.
+            diskReader.execute(() -> {
+                try {
+                    storage.clearDamage();
+                } catch (IOException e) {
+                    environment.fatalErrorHandler().accept(e);
+                }
+            });
+        }
+    }
+}
