@@ -14,12 +14,15 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
+import io.tierlog.metadata.wire.NullComponents;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -219,7 +222,10 @@ public final class Controller {
                 closeConnection();
                 return;
             }
-            if (activeController != null && session != null) {
+            Optional<String> nullPath = NullComponents.findNullPath(message);
+            if (nullPath.isPresent()) {
+                refuseMessage(message, message.getClass().getSimpleName() + nullPath.get() + " must not be null");
+            } else if (activeController != null && session != null) {
                 activeController.handleMessage(session, message);
             } else if (message instanceof BrokerMessage.Hello hello) {
                 if (activeController == null) {
@@ -235,6 +241,16 @@ public final class Controller {
             connections.remove(this);
             if (activeController != null && session != null) {
                 activeController.handleClosedConnection(session);
+            }
+        }
+
+        private void refuseMessage(BrokerMessage message, String reason) {
+            if (message instanceof BrokerMessage.Request request) {
+                connection.send(ControllerMessage.CODEC.encodeFrame(
+                        new ControllerMessage.Rejection(request.requestId(), Errors.INVALID_REQUEST.code(), reason)));
+            } else {
+                LOG.warn("Closing a connection to the controller port: {}", reason);
+                closeConnection();
             }
         }
 

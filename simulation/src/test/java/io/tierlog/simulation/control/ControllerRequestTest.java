@@ -3,8 +3,10 @@ package io.tierlog.simulation.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.broker.control.MetadataClient;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.controller.Controller;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.AllocateProducerIds;
 import io.tierlog.metadata.rpc.ControllerRequest.ReadBarrier;
 import io.tierlog.simulatedio.SimulatedNode;
@@ -32,6 +34,21 @@ class ControllerRequestTest {
                         && broker.getImage().getTopic("events") != null);
         assertThat(cluster.simulation.await(first)).isTrue();
         assertThat(cluster.simulation.await(second)).isTrue();
+    }
+
+    @Test
+    void rejectsRequestWithNullComponentUnlessItIsNullable() {
+        ControlPlane cluster = new ControlPlane(1, 3, 3);
+        MetadataClient client = cluster.brokers.get(1).client;
+        assertThat(cluster.simulation.awaitFailure(
+                        client.sendRequest(new ControllerRequest.ElectPreferredLeader(new PartitionId(null, 0)))))
+                .isInstanceOf(RequestException.class)
+                .hasMessage("Request.request.partitionId.topicId must not be null");
+        assertThat(cluster.simulation.awaitFailure(client.sendRequest(
+                        new ControllerRequest.ReassignPartition(cluster.createPartition("events"), null))))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        error -> assertThat(error.getError()).isEqualTo(Errors.NO_REASSIGNMENT_IN_PROGRESS));
     }
 
     @Test

@@ -1,0 +1,109 @@
+package io.tierlog.controller;
+
+import io.tierlog.common.Metrics;
+import io.tierlog.common.config.ConfigException;
+import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.system.SystemEnvironment;
+import io.tierlog.controller.raft.RaftConfig;
+import io.tierlog.controller.raft.RatisConsensusLog;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.s3.S3Config;
+import io.tierlog.objectstore.s3.S3ObjectStore;
+import java.io.IOException;
+import java.util.Locale;
+
+/** A controller on real threads, sockets and files, with Ratis as its consensus log and S3 as its store. */
+public final class ControllerProcess implements AutoCloseable {
+    private final SystemEnvironment system;
+    private final ObjectStore store;
+    private final RatisConsensusLog log;
+    private final Controller controller;
+
+    private ControllerProcess(NodeConfig config) {
+        this.system = SystemEnvironment.create();
+        NodeEnvironment environment = system.getEnvironment();
+        this.store = new S3ObjectStore(
+                new S3Config(
+                        config.storeBucket(),
+                        config.storeEndpoint(),
+                        config.storeRegion() == null && config.storeEndpoint() != null
+                                ? S3Config.DEFAULT_ENDPOINT_REGION
+                                : config.storeRegion(),
+                        software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider.builder()
+                                .build(),
+                        S3Config.DEFAULT_BASE_TIMEOUT),
+                environment.metrics());
+        this.log = new RatisConsensusLog(environment, createRaftConfig(config));
+        this.controller =
+                new Controller(environment, ControllerConfig.createDefault(config.listenAddress()), log, store);
+    }
+
+    /** Starts a controller. With an empty data directory it joins the running quorum, and never creates one. */
+    public static ControllerProcess start(NodeConfig config) throws IOException {
+        ControllerProcess process = new ControllerProcess(config);
+        try {
+            process.controller.start();
+            return process;
+        } catch (IOException | RuntimeException e) {
+            process.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Makes an unused data directory a member of a new cluster's quorum. Every initial controller is formatted with the
+     * same {@code controllers}, and the quorum forms when they have started.
+     */
+    public static void format(NodeConfig config) throws IOException {
+        try (SystemEnvironment system = SystemEnvironment.create()) {
+            RatisConsensusLog.formatMember(system.getEnvironment().disk(), createRaftConfig(config));
+        }
+    }
+
+    /**
+     * Makes an unused data directory the only member of a quorum whose state is {@code image}, the first image of a
+     * claimed generation. It is called for one controller; the others start with empty directories and join unaided.
+     */
+    public static void formatFromImage(NodeConfig config, MetadataImage image) throws IOException {
+        try (SystemEnvironment system = SystemEnvironment.create()) {
+            RatisConsensusLog.formatSoleMember(
+                    system.getEnvironment().disk(), createRaftConfig(config), Controller.encodeInitialSnapshot(image));
+        }
+    }
+
+    /** Throws if a format would refuse the data directory. A restore calls it before it claims a generation. */
+    public static void requireUnusedDirectory(NodeConfig config) throws IOException {
+        try (SystemEnvironment system = SystemEnvironment.create()) {
+            RatisConsensusLog.requireUnusedDirectory(system.getEnvironment().disk(), createRaftConfig(config));
+        }
+    }
+
+    public Controller getController() {
+        return controller;
+    }
+
+    public Metrics getMetrics() {
+        return system.getEnvironment().metrics();
+    }
+
+    /** Hands over the leadership, if this controller has it, and stops. */
+    @Override
+    public void close() throws IOException {
+        try (store;
+                system;
+                log) {
+            log.resignLeadership();
+        }
+    }
+
+    private static RaftConfig createRaftConfig(NodeConfig config) {
+        if (config.role() != NodeConfig.Role.CONTROLLER) {
+            throw new ConfigException("Invalid setting role=%s: only a controller has a metadata log"
+                    .formatted(config.role().name().toLowerCase(Locale.ROOT)));
+        }
+        return RaftConfig.createDefault(
+                config.nodeId(), config.dataDirectory(), config.listenAddress(), config.controllers());
+    }
+}
