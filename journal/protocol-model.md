@@ -21,18 +21,18 @@ applied, which adds no state.
 
 ## Results
 
-spin 6.5.2 with full state storage. `scripts/check-model` took 51 s with three cases at a time (144 s of CPU time) on a loaded virtual machine.
+spin 6.5.2 with full state storage. `scripts/check-model` took 67 s with three cases at a time (195 s of CPU time) on a loaded virtual machine.
 
 | Case | Epochs | Records | Restarts | Of these | Uploads | States |
 |---|---|---|---|---|---|---|
-| `failover` | 3 | 2 | 1 | 1 rollback | no | 11,521,922 |
-| `repeated-restarts` | 3 | 1 | 2 | 1 rollback | no | 8,155,134 |
-| `uploads` | 3 | 2 | 0 | | yes | 4,923,884 |
-| `full-power-loss` | 2 | 2 | 3 | 1 rollback | no | 4,527,046 |
-| `two-erased-disks` | 2 | 2 | 2 | 2 erasures | no | 1,975,709 |
-| `uploads-and-rebuild` | 2 | 2 | 1 | 1 erasure | yes | 1,408,812 |
+| `failover` | 3 | 2 | 1 | 1 rollback | no | 14,142,523 |
+| `repeated-restarts` | 3 | 1 | 2 | 1 rollback | no | 10,252,464 |
+| `uploads` | 3 | 2 | 0 | | yes | 5,430,077 |
+| `full-power-loss` | 2 | 2 | 3 | 1 rollback | no | 5,819,912 |
+| `two-erased-disks` | 2 | 2 | 2 | 2 erasures | no | 2,331,630 |
+| `uploads-and-rebuild` | 2 | 2 | 1 | 1 erasure | yes | 1,594,603 |
 
-All invariants hold in these cases. Each of the nine removed rules gives a violation, eight of them within 21,000 states.
+All invariants hold in these cases. Each of the nine removed rules gives a violation, eight of them within 24,000 states.
 
 ## Findings
 

@@ -81,6 +81,15 @@ proctype Controller(byte self) {
    */
   :: d_step { CONTAINS(isr, self) -> removeFromIsr(self); checkCandidates() }
 
+  /* Two members may leave in one entry, and then both stay eligible. */
+  :: d_step {
+       isr == ALL_REPLICAS ->
+       setIsr(MEMBER(self));
+       removeFromIsr(NEXT);
+       removeFromIsr(PREVIOUS);
+       checkCandidates()
+     }
+
   /* Registration after a restart begins a new broker epoch. */
   :: d_step {
        !replicas[self].isRegistered ->
