@@ -1,6 +1,7 @@
 package io.tierlog.server.operator;
 
 import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.tiering.TieringStatus;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -8,11 +9,13 @@ import java.util.SortedMap;
  * The local state of one broker.
  *
  * @param diskTotalBytes the size of the file system that holds the data directory
+ * @param tiering the upload backlog, the disk pressure and the last store error
  * @param metrics the current value of every metric of the broker, by name; those of the object store among them
  */
 public record BrokerDescription(
         int brokerId,
         long diskTotalBytes,
         long diskUsableBytes,
+        TieringStatus tiering,
         List<ReplicaStatus> replicas,
         SortedMap<String, Double> metrics) {}

@@ -1,0 +1,40 @@
+package io.tierlog.common.system;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** The exclusive use of a data directory. The operating system releases it when the process ends. */
+public final class DirectoryLock implements Closeable {
+    public static final String FILE_NAME = "node.lock";
+
+    private final FileChannel channel;
+
+    private DirectoryLock(FileChannel channel) {
+        this.channel = channel;
+    }
+
+    /** Creates {@code directory} if needed and locks it, or throws if another node has locked it. */
+    public static DirectoryLock acquire(Path directory) throws IOException {
+        new FileSystemDisk().createDirectoriesDurably(directory);
+        FileChannel channel =
+                FileChannel.open(directory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (channel.tryLock() == null) {
+                throw new OverlappingFileLockException();
+            }
+            return new DirectoryLock(channel);
+        } catch (OverlappingFileLockException e) {
+            channel.close();
+            throw new IOException("Another node is using data.directory=" + directory, e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

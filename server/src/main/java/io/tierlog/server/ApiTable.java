@@ -1,0 +1,105 @@
+package io.tierlog.server;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.server.admin.AlterConfigsHandler;
+import io.tierlog.server.admin.AlterPartitionReassignmentsHandler;
+import io.tierlog.server.admin.CreatePartitionsHandler;
+import io.tierlog.server.admin.CreateTopicsHandler;
+import io.tierlog.server.admin.DeleteRecordsHandler;
+import io.tierlog.server.admin.DeleteTopicsHandler;
+import io.tierlog.server.admin.DescribeConfigsHandler;
+import io.tierlog.server.admin.DescribeLogDirsHandler;
+import io.tierlog.server.admin.ElectLeadersHandler;
+import io.tierlog.server.admin.ListPartitionReassignmentsHandler;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.cluster.ApiVersionsHandler;
+import io.tierlog.server.cluster.DescribeClusterHandler;
+import io.tierlog.server.cluster.DescribeTopicPartitionsHandler;
+import io.tierlog.server.cluster.FindCoordinatorHandler;
+import io.tierlog.server.cluster.MetadataHandler;
+import io.tierlog.server.fetch.FetchHandler;
+import io.tierlog.server.fetch.ListOffsetsHandler;
+import io.tierlog.server.fetch.OffsetForLeaderEpochHandler;
+import io.tierlog.server.produce.InitProducerIdHandler;
+import io.tierlog.server.produce.ProduceExchange;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+
+/** The request types of one shard and their handlers. What is registered here is advertised, in all stable versions. */
+final class ApiTable {
+    private final Map<ApiKeys, ApiHandler<AbstractRequest>> handlers = new EnumMap<>(ApiKeys.class);
+    private final ApiVersionsHandler apiVersionsHandler;
+
+    ApiTable(ShardServices services) {
+        apiVersionsHandler = new ApiVersionsHandler(services, this::listVersions);
+        registerHandler(ApiKeys.API_VERSIONS, apiVersionsHandler);
+        registerHandler(ApiKeys.METADATA, new MetadataHandler(services));
+        registerHandler(ApiKeys.DESCRIBE_CLUSTER, new DescribeClusterHandler(services));
+        registerHandler(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, new DescribeTopicPartitionsHandler(services));
+        registerHandler(
+                ApiKeys.FIND_COORDINATOR,
+                new FindCoordinatorHandler(_ -> CompletableFuture.failedFuture(new RequestException(
+                        Errors.COORDINATOR_NOT_AVAILABLE, "This broker has no group coordinator"))));
+
+        InitProducerIdHandler producerIds = new InitProducerIdHandler(services);
+        services.getEventLoop().execute(producerIds::allocateSpareBlock);
+        registerHandler(ApiKeys.INIT_PRODUCER_ID, producerIds);
+        registerHandler(ApiKeys.FETCH, new FetchHandler(services));
+        registerHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(services));
+        registerHandler(ApiKeys.OFFSET_FOR_LEADER_EPOCH, new OffsetForLeaderEpochHandler(services));
+
+        AlterConfigsHandler alterConfigs = new AlterConfigsHandler(services);
+        registerHandler(ApiKeys.CREATE_TOPICS, new CreateTopicsHandler(services));
+        registerHandler(ApiKeys.DELETE_TOPICS, new DeleteTopicsHandler(services));
+        registerHandler(ApiKeys.CREATE_PARTITIONS, new CreatePartitionsHandler(services));
+        registerHandler(ApiKeys.DESCRIBE_CONFIGS, new DescribeConfigsHandler(services));
+        registerHandler(ApiKeys.INCREMENTAL_ALTER_CONFIGS, alterConfigs::handleIncrementalRequest);
+        registerHandler(ApiKeys.ALTER_CONFIGS, alterConfigs::handleReplacingRequest);
+        registerHandler(ApiKeys.DELETE_RECORDS, new DeleteRecordsHandler(services));
+        registerHandler(ApiKeys.ELECT_LEADERS, new ElectLeadersHandler(services));
+        registerHandler(ApiKeys.ALTER_PARTITION_REASSIGNMENTS, new AlterPartitionReassignmentsHandler(services));
+        registerHandler(ApiKeys.LIST_PARTITION_REASSIGNMENTS, new ListPartitionReassignmentsHandler(services));
+        registerHandler(ApiKeys.DESCRIBE_LOG_DIRS, new DescribeLogDirsHandler(services));
+    }
+
+    /** Returns the handler of a request type; that of an unsupported type or version refuses the request. */
+    ApiHandler<AbstractRequest> getHandler(ApiKeys apiKey, short version) {
+        ApiHandler<AbstractRequest> handler = handlers.get(apiKey);
+        if (handler != null && version <= apiKey.latestVersion(false)) {
+            return handler;
+        }
+        return (_, _) -> CompletableFuture.failedFuture(new RequestException(
+                Errors.UNSUPPORTED_VERSION, "Tierlog does not support %s version=%d".formatted(apiKey.name, version)));
+    }
+
+    ApiVersionsHandler getApiVersionsHandler() {
+        return apiVersionsHandler;
+    }
+
+    @SuppressWarnings("unchecked") // The parser returns the request class of the API key.
+    private <Q extends AbstractRequest> void registerHandler(ApiKeys apiKey, ApiHandler<Q> handler) {
+        handlers.put(apiKey, (ApiHandler<AbstractRequest>) handler);
+    }
+
+    private List<ApiVersion> listVersions() {
+        List<ApiVersion> versions = new ArrayList<>();
+        versions.add(
+                createVersion(ApiKeys.PRODUCE, ProduceExchange.MIN_ADVERTISED_VERSION, ProduceExchange.MAX_VERSION));
+        handlers.keySet()
+                .forEach(apiKey ->
+                        versions.add(createVersion(apiKey, apiKey.oldestVersion(), apiKey.latestVersion(false))));
+        return versions;
+    }
+
+    private static ApiVersion createVersion(ApiKeys apiKey, short minVersion, short maxVersion) {
+        return new ApiVersion().setApiKey(apiKey.id).setMinVersion(minVersion).setMaxVersion(maxVersion);
+    }
+}

@@ -1,0 +1,24 @@
+package io.tierlog.server;
+
+import io.tierlog.broker.LogService;
+import io.tierlog.server.api.BrokerServices;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.network.KafkaListener;
+import io.tierlog.server.network.ListenerConfig;
+import java.io.IOException;
+import java.util.List;
+
+/** Serves the Kafka protocol on top of the log services of a broker. */
+public final class KafkaServer {
+    private KafkaServer() {}
+
+    /** Starts listening on the configured address; {@code logServices} is in shard order. */
+    public static KafkaListener startListener(
+            BrokerServices broker, List<LogService> logServices, ListenerConfig config) throws IOException {
+        List<KafkaListener.Shard> shards = logServices.stream()
+                .map(logService -> new KafkaListener.Shard(
+                        logService.getEventLoop(), new RequestDispatcher(new ShardServices(broker, logService))))
+                .toList();
+        return KafkaListener.start(broker.environment(), config, broker.config().listenAddress(), shards);
+    }
+}

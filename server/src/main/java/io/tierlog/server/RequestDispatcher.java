@@ -1,0 +1,94 @@
+package io.tierlog.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tierlog.server.api.Failures;
+import io.tierlog.server.api.FutureExchange;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.network.ClientConnection;
+import io.tierlog.server.network.Exchange;
+import io.tierlog.server.network.RequestProcessor;
+import io.tierlog.server.network.ResponseWriter;
+import io.tierlog.server.operator.OperatorHandler;
+import io.tierlog.server.operator.OperatorProtocol;
+import io.tierlog.server.produce.ProduceExchange;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** Passes each request of one shard to its handler. Every request of every connection goes through {@link #parseRequest}. */
+final class RequestDispatcher implements RequestProcessor {
+    private final ShardServices services;
+    private final ApiTable apiTable;
+    private final OperatorHandler operatorHandler;
+
+    RequestDispatcher(ShardServices services) {
+        this.services = services;
+        this.apiTable = new ApiTable(services);
+        this.operatorHandler = new OperatorHandler(services);
+    }
+
+    @Override
+    public Exchange parseRequest(ClientConnection connection, ByteBuf frame) {
+        short apiKeyId = frame.getShort(frame.readerIndex());
+        if (apiKeyId == ApiKeys.PRODUCE.id) {
+            return new ProduceExchange(services, connection, frame);
+        }
+        // Parsed messages may refer to their buffer, and outlive the frame.
+        ByteBuffer request = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
+        return apiKeyId == OperatorProtocol.API_KEY
+                ? operatorHandler.parseRequest(connection, request)
+                : parseKafkaRequest(connection, request);
+    }
+
+    private Exchange parseKafkaRequest(ClientConnection connection, ByteBuffer buffer) {
+        RequestHeader header = RequestHeader.parse(buffer);
+        ApiKeys apiKey = header.apiKey();
+        short version = header.apiVersion();
+        if (!header.isApiVersionSupported()) {
+            return refuseVersion(connection, header);
+        }
+        AbstractRequest request = AbstractRequest.parseRequest(apiKey, version, new ByteBufferAccessor(buffer)).request;
+        return new FutureExchange(
+                connection,
+                services.getEventLoop(),
+                header.correlationId(),
+                apiKey.responseHeaderVersion(version) >= 1,
+                () -> apiTable.getHandler(apiKey, version)
+                        .handleRequest(new RequestContext(header, connection), request)
+                        .thenApply(response -> createBody(response, version)),
+                refusal -> createBody(
+                        request.getErrorResponse(0, refusal.getError().exception(Failures.formatMessage(refusal)))
+                                .data(),
+                        version));
+    }
+
+    /** Only ApiVersions has a response that a client of an unknown version can read. */
+    private Exchange refuseVersion(ClientConnection connection, RequestHeader header) {
+        if (header.apiKey() != ApiKeys.API_VERSIONS) {
+            throw new InvalidRequestException(
+                    "%s version=%d is not supported".formatted(header.apiKey().name, header.apiVersion()));
+        }
+        Consumer<ResponseWriter> body =
+                createBody(apiTable.getApiVersionsHandler().createResponse(Errors.UNSUPPORTED_VERSION), (short) 0);
+        return new FutureExchange(
+                connection,
+                services.getEventLoop(),
+                header.correlationId(),
+                false,
+                () -> CompletableFuture.completedFuture(body),
+                _ -> body);
+    }
+
+    private static Consumer<ResponseWriter> createBody(ApiMessage response, short version) {
+        return writer -> writer.writeMessage(response, version);
+    }
+}

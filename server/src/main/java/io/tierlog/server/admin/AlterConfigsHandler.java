@@ -1,0 +1,175 @@
+package io.tierlog.server.admin;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.SettingDescription;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.api.Duplicates;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AlterConfigsRequest;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers IncrementalAlterConfigs, and the older AlterConfigs, which replaces all explicit settings of a resource. */
+public final class AlterConfigsHandler {
+    private record Change(
+            String name, byte operation, @Nullable String value) {}
+
+    private record Resource(byte typeId, String name) {}
+
+    private final ShardServices services;
+
+    public AlterConfigsHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    public CompletableFuture<IncrementalAlterConfigsResponseData> handleIncrementalRequest(
+            RequestContext context, IncrementalAlterConfigsRequest request) {
+        IncrementalAlterConfigsRequestData data = request.data();
+        Duplicates<Resource> duplicates = new Duplicates<>(data.resources().stream()
+                .map(resource -> new Resource(resource.resourceType(), resource.resourceName())));
+        return services.confirmImage().thenCompose(image -> {
+            IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
+            ResponseCollector collector = new ResponseCollector();
+            for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource : data.resources()) {
+                var result = new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+                        .setResourceType(resource.resourceType())
+                        .setResourceName(resource.resourceName())
+                        .setErrorMessage(null);
+                response.responses().add(result);
+                List<Change> changes = resource.configs().stream()
+                        .map(config -> new Change(config.name(), config.configOperation(), config.value()))
+                        .toList();
+                collector.addOperation(
+                        () -> alterResource(
+                                image,
+                                duplicates,
+                                new Resource(resource.resourceType(), resource.resourceName()),
+                                changes,
+                                false,
+                                data.validateOnly()),
+                        (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+            }
+            return collector.completeWith(response);
+        });
+    }
+
+    public CompletableFuture<AlterConfigsResponseData> handleReplacingRequest(
+            RequestContext context, AlterConfigsRequest request) {
+        AlterConfigsRequestData data = request.data();
+        Duplicates<Resource> duplicates = new Duplicates<>(data.resources().stream()
+                .map(resource -> new Resource(resource.resourceType(), resource.resourceName())));
+        return services.confirmImage().thenCompose(image -> {
+            AlterConfigsResponseData response = new AlterConfigsResponseData();
+            ResponseCollector collector = new ResponseCollector();
+            for (AlterConfigsRequestData.AlterConfigsResource resource : data.resources()) {
+                var result = new AlterConfigsResponseData.AlterConfigsResourceResponse()
+                        .setResourceType(resource.resourceType())
+                        .setResourceName(resource.resourceName())
+                        .setErrorMessage(null);
+                response.responses().add(result);
+                List<Change> changes = resource.configs().stream()
+                        .map(config -> new Change(config.name(), OpType.SET.id(), config.value()))
+                        .toList();
+                collector.addOperation(
+                        () -> alterResource(
+                                image,
+                                duplicates,
+                                new Resource(resource.resourceType(), resource.resourceName()),
+                                changes,
+                                true,
+                                data.validateOnly()),
+                        (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+            }
+            return collector.completeWith(response);
+        });
+    }
+
+    private CompletableFuture<ControllerRequest.Done> alterResource(
+            MetadataImage image,
+            Duplicates<Resource> duplicates,
+            Resource resource,
+            List<Change> changes,
+            boolean replaceAll,
+            boolean validateOnly) {
+        duplicates.requireUnique(resource);
+        if (ConfigResources.requireSupportedType(resource.typeId()) == ConfigResource.Type.BROKER) {
+            changes.forEach(AlterConfigsHandler::requireDeletion);
+            return CompletableFuture.completedFuture(new ControllerRequest.Done());
+        }
+        Topic topic = ImageQueries.requireTopic(image, resource.name());
+        Duplicates<String> duplicateNames = new Duplicates<>(changes.stream().map(Change::name));
+        SortedMap<String, String> changedSettings = new TreeMap<>();
+        List<String> removedSettings = new ArrayList<>();
+        for (Change change : changes) {
+            duplicateNames.requireUnique(change.name());
+            switch (OpType.forId(change.operation())) {
+                case null ->
+                    throw new RequestException(
+                            Errors.INVALID_REQUEST,
+                            "Unknown configOperation=%d for %s".formatted(change.operation(), change.name()));
+                case SET ->
+                    changedSettings.put(change.name(), ConfigResources.requireValue(change.name(), change.value()));
+                case DELETE -> removedSettings.add(change.name());
+                case APPEND, SUBTRACT -> changedSettings.put(change.name(), modifyList(topic, change));
+            }
+        }
+        return services.callController(new ControllerRequest.AlterTopicSettings(
+                topic.topicId(), changedSettings, removedSettings, replaceAll, validateOnly));
+    }
+
+    /** Brokers have no dynamic settings, so a deletion, with which Kafka's reassignment tool ends, has nothing to do. */
+    private static void requireDeletion(Change change) {
+        if (change.operation() != OpType.DELETE.id()) {
+            throw new RequestException(
+                    Errors.INVALID_CONFIG,
+                    "Cannot set %s: Tierlog brokers have no dynamic settings, and read their configuration at start-up"
+                            .formatted(change.name()));
+        }
+    }
+
+    private static String modifyList(Topic topic, Change change) {
+        SettingDescription setting = topic.describeSettings().stream()
+                .filter(candidate -> candidate.name().equals(change.name()) && candidate.type() == ConfigDef.Type.LIST)
+                .findFirst()
+                .orElseThrow(() -> new RequestException(
+                        Errors.INVALID_CONFIG,
+                        "Cannot append to or subtract from %s, which is not a list setting".formatted(change.name())));
+        Set<String> elements = splitList(setting.value());
+        Set<String> operands = splitList(ConfigResources.requireValue(change.name(), change.value()));
+        if (change.operation() == OpType.APPEND.id()) {
+            elements.addAll(operands);
+        } else {
+            elements.removeAll(operands);
+        }
+        return String.join(",", elements);
+    }
+
+    private static Set<String> splitList(String value) {
+        return Arrays.stream(value.split(","))
+                .map(String::strip)
+                .filter(element -> !element.isEmpty())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+}

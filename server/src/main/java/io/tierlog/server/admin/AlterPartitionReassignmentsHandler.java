@@ -1,0 +1,77 @@
+package io.tierlog.server.admin;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData.ReassignablePartitionResponse;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData.ReassignableTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AlterPartitionReassignmentsRequest;
+
+/** Answers AlterPartitionReassignments, which starts and cancels reassignments. */
+public final class AlterPartitionReassignmentsHandler implements ApiHandler<AlterPartitionReassignmentsRequest> {
+    private final ShardServices services;
+
+    public AlterPartitionReassignmentsHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<AlterPartitionReassignmentsResponseData> handleRequest(
+            RequestContext context, AlterPartitionReassignmentsRequest request) {
+        return services.confirmImage().thenCompose(image -> reassignPartitions(image, request.data()));
+    }
+
+    private CompletableFuture<AlterPartitionReassignmentsResponseData> reassignPartitions(
+            MetadataImage image, AlterPartitionReassignmentsRequestData request) {
+        AlterPartitionReassignmentsResponseData response = new AlterPartitionReassignmentsResponseData()
+                .setAllowReplicationFactorChange(request.allowReplicationFactorChange())
+                .setErrorMessage(null);
+        ResponseCollector collector = new ResponseCollector();
+        for (ReassignableTopic topic : request.topics()) {
+            ReassignableTopicResponse topicResult = new ReassignableTopicResponse().setName(topic.name());
+            response.responses().add(topicResult);
+            for (ReassignablePartition partition : topic.partitions()) {
+                ReassignablePartitionResponse result = new ReassignablePartitionResponse()
+                        .setPartitionIndex(partition.partitionIndex())
+                        .setErrorMessage(null);
+                topicResult.partitions().add(result);
+                collector.addOperation(
+                        () -> reassignPartition(
+                                ImageQueries.requireTopic(image, topic.name()),
+                                partition,
+                                request.allowReplicationFactorChange()),
+                        (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+            }
+        }
+        return collector.completeWith(response);
+    }
+
+    private CompletableFuture<ControllerRequest.Done> reassignPartition(
+            Topic topic, ReassignablePartition partition, boolean allowFactorChange) {
+        PartitionId partitionId = ImageQueries.requirePartition(topic, partition.partitionIndex());
+        int replicationFactor =
+                topic.partitions().get(partitionId.index()).state().getReplicationFactor();
+        if (!allowFactorChange
+                && partition.replicas() != null
+                && partition.replicas().size() != replicationFactor) {
+            throw new RequestException(
+                    Errors.INVALID_REPLICATION_FACTOR,
+                    "The reassignment would change replicationFactor=%d to %d"
+                            .formatted(replicationFactor, partition.replicas().size()));
+        }
+        return services.callController(new ControllerRequest.ReassignPartition(partitionId, partition.replicas()));
+    }
+}

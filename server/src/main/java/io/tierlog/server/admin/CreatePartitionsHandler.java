@@ -1,0 +1,63 @@
+package io.tierlog.server.admin;
+
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.Duplicates;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.requests.CreatePartitionsRequest;
+
+/** Answers CreatePartitions. */
+public final class CreatePartitionsHandler implements ApiHandler<CreatePartitionsRequest> {
+    private final ShardServices services;
+
+    public CreatePartitionsHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<CreatePartitionsResponseData> handleRequest(
+            RequestContext context, CreatePartitionsRequest request) {
+        return services.confirmImage().thenCompose(image -> createPartitions(image, request.data()));
+    }
+
+    private CompletableFuture<CreatePartitionsResponseData> createPartitions(
+            MetadataImage image, CreatePartitionsRequestData request) {
+        Duplicates<String> duplicates =
+                new Duplicates<>(request.topics().stream().map(CreatePartitionsTopic::name));
+        CreatePartitionsResponseData response = new CreatePartitionsResponseData();
+        ResponseCollector collector = new ResponseCollector();
+        for (CreatePartitionsTopic topic : request.topics()) {
+            CreatePartitionsTopicResult result = new CreatePartitionsTopicResult().setName(topic.name());
+            response.results().add(result);
+            collector.addOperation(
+                    () -> {
+                        duplicates.requireUnique(topic.name());
+                        // The partition count of the offsets topic determines the coordinator of every group.
+                        ImageQueries.requireUserTopic(topic.name(), "add partitions to");
+                        List<List<Integer>> assignments = topic.assignments() == null
+                                ? List.of()
+                                : topic.assignments().stream()
+                                        .map(CreatePartitionsAssignment::brokerIds)
+                                        .toList();
+                        return services.callController(new ControllerRequest.CreatePartitions(
+                                ImageQueries.requireTopic(image, topic.name()).topicId(),
+                                topic.count(),
+                                assignments,
+                                request.validateOnly()));
+                    },
+                    (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+        }
+        return collector.completeWith(response);
+    }
+}

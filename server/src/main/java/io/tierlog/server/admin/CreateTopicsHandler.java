@@ -1,0 +1,101 @@
+package io.tierlog.server.admin;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.SettingDescription;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.Duplicates;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+
+/** Answers CreateTopics. The controller validates names, counts and settings. */
+public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest> {
+    private final ShardServices services;
+
+    public CreateTopicsHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<CreateTopicsResponseData> handleRequest(
+            RequestContext context, CreateTopicsRequest request) {
+        CreateTopicsRequestData data = request.data();
+        Duplicates<String> duplicates = new Duplicates<>(data.topics().stream().map(CreatableTopic::name));
+        CreateTopicsResponseData response = new CreateTopicsResponseData();
+        ResponseCollector collector = new ResponseCollector();
+        for (CreatableTopic topic : data.topics()) {
+            CreatableTopicResult result =
+                    new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
+            response.topics().add(result);
+            collector.addOperation(
+                    () -> {
+                        duplicates.requireUnique(topic.name());
+                        return createTopic(topic, data.validateOnly());
+                    },
+                    created -> describeTopic(result, created, data.validateOnly()),
+                    (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+        }
+        return collector.completeWith(response);
+    }
+
+    private CompletableFuture<CreatedTopic> createTopic(CreatableTopic topic, boolean validateOnly) {
+        ImageQueries.requireUserTopic(topic.name(), "create");
+        SortedMap<String, String> settings = new TreeMap<>();
+        topic.configs()
+                .forEach(config ->
+                        settings.put(config.name(), ConfigResources.requireValue(config.name(), config.value())));
+        return services.callController(new ControllerRequest.CreateTopic(
+                topic.name(),
+                topic.numPartitions(),
+                topic.replicationFactor(),
+                orderAssignments(topic),
+                settings,
+                validateOnly));
+    }
+
+    private static List<List<Integer>> orderAssignments(CreatableTopic topic) {
+        List<List<Integer>> assignments = new ArrayList<>();
+        for (int index = 0; index < topic.assignments().size(); index++) {
+            CreatableReplicaAssignment assignment = topic.assignments().find(index);
+            if (assignment == null) {
+                throw new RequestException(
+                        Errors.INVALID_REPLICA_ASSIGNMENT,
+                        "The assignment must cover consecutive partitions from 0, but lacks partition=" + index);
+            }
+            assignments.add(assignment.brokerIds());
+        }
+        return assignments;
+    }
+
+    private static void describeTopic(CreatableTopicResult result, CreatedTopic created, boolean validateOnly) {
+        result.setTopicId(validateOnly ? Uuid.ZERO_UUID : ImageQueries.convertToKafkaId(created.topicId()))
+                .setNumPartitions(created.partitionCount())
+                .setReplicationFactor((short) created.replicationFactor());
+        for (SettingDescription setting :
+                TopicConfig.parseSettings(created.settings()).describeSettings(created.replicationFactor())) {
+            result.configs()
+                    .add(new CreateTopicsResponseData.CreatableTopicConfigs()
+                            .setName(setting.name())
+                            .setValue(setting.value())
+                            .setConfigSource(ConfigResources.getSource(ConfigResource.Type.TOPIC, setting.explicit())));
+        }
+    }
+}

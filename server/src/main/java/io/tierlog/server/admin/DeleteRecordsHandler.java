@@ -1,0 +1,67 @@
+package io.tierlog.server.admin;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+
+/** Answers DeleteRecords for the partitions that this broker leads. */
+public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequest> {
+    private final ShardServices services;
+
+    public DeleteRecordsHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<DeleteRecordsResponseData> handleRequest(
+            RequestContext context, DeleteRecordsRequest request) {
+        return services.refreshImage().thenCompose(image -> deleteRecords(image, request.data()));
+    }
+
+    private CompletableFuture<DeleteRecordsResponseData> deleteRecords(
+            MetadataImage image, DeleteRecordsRequestData request) {
+        DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+        ResponseCollector collector = new ResponseCollector();
+        for (DeleteRecordsTopic topic : request.topics()) {
+            DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+            response.topics().add(topicResult);
+            for (DeleteRecordsPartition partition : topic.partitions()) {
+                DeleteRecordsPartitionResult result =
+                        new DeleteRecordsPartitionResult().setPartitionIndex(partition.partitionIndex());
+                topicResult.partitions().add(result);
+                collector.addOperation(
+                        () -> deletePartitionRecords(image, topic.name(), partition, request.timeoutMs()),
+                        result::setLowWatermark,
+                        (code, _) -> result.setErrorCode(code).setLowWatermark(-1));
+            }
+        }
+        return collector.completeWith(response);
+    }
+
+    private CompletableFuture<Long> deletePartitionRecords(
+            MetadataImage image, String topicName, DeleteRecordsPartition partition, int timeoutMs) {
+        ImageQueries.requireUserTopic(topicName, "delete records of");
+        PartitionId partitionId = ImageQueries.requirePartition(image, topicName, partition.partitionIndex());
+        if (partition.offset() < DeleteRecordsRequest.HIGH_WATERMARK) {
+            throw new RequestException(
+                    Errors.OFFSET_OUT_OF_RANGE, "offset=%d is negative".formatted(partition.offset()));
+        }
+        return services.getLogService()
+                .deleteRecords(partitionId, LogPosition.NO_EPOCH, partition.offset(), Math.max(0, timeoutMs));
+    }
+}

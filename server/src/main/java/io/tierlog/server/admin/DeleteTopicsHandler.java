@@ -1,0 +1,68 @@
+package io.tierlog.server.admin;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.Duplicates;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
+
+/** Answers DeleteTopics. */
+public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest> {
+    private final ShardServices services;
+
+    public DeleteTopicsHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<DeleteTopicsResponseData> handleRequest(
+            RequestContext context, DeleteTopicsRequest request) {
+        return services.confirmImage().thenCompose(image -> deleteTopics(image, request.topics()));
+    }
+
+    private CompletableFuture<DeleteTopicsResponseData> deleteTopics(
+            MetadataImage image, List<DeleteTopicState> topics) {
+        Duplicates<DeleteTopicState> duplicates = new Duplicates<>(topics.stream());
+        DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+        ResponseCollector collector = new ResponseCollector();
+        for (DeleteTopicState requestTopic : topics) {
+            DeletableTopicResult result =
+                    new DeletableTopicResult().setName(requestTopic.name()).setTopicId(requestTopic.topicId());
+            collector.addOperation(
+                    () -> {
+                        duplicates.requireUnique(requestTopic);
+                        Topic topic = resolveTopic(image, requestTopic);
+                        result.setName(topic.name()).setTopicId(ImageQueries.convertToKafkaId(topic.topicId()));
+                        ImageQueries.requireUserTopic(topic.name(), "delete");
+                        return services.callController(new ControllerRequest.DeleteTopic(topic.topicId()));
+                    },
+                    (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+            // The name is the key of the collection, so it is set first.
+            response.responses().add(result);
+        }
+        return collector.completeWith(response);
+    }
+
+    private static Topic resolveTopic(MetadataImage image, DeleteTopicState topic) {
+        boolean hasTopicId = !topic.topicId().equals(Uuid.ZERO_UUID);
+        if (hasTopicId == (topic.name() != null)) {
+            throw new RequestException(Errors.INVALID_REQUEST, "Specify either the topic's name or its id");
+        }
+        return hasTopicId
+                ? ImageQueries.requireTopic(image, ImageQueries.convertFromKafkaId(topic.topicId()))
+                : ImageQueries.requireTopic(image, topic.name());
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.admin;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.api;
+
+import org.jspecify.annotations.NullMarked;

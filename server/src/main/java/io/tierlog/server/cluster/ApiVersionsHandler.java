@@ -1,0 +1,52 @@
+package io.tierlog.server.cluster;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ShardServices;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+
+/** Answers ApiVersions. */
+public final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequest> {
+    private final ShardServices services;
+    private final Supplier<List<ApiVersion>> advertisedVersions;
+
+    public ApiVersionsHandler(ShardServices services, Supplier<List<ApiVersion>> advertisedVersions) {
+        this.services = services;
+        this.advertisedVersions = advertisedVersions;
+    }
+
+    @Override
+    public CompletableFuture<ApiVersionsResponseData> handleRequest(
+            RequestContext context, ApiVersionsRequest request) {
+        ApiVersionsRequestData data = request.data();
+        if (!request.isValid()) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST, "Invalid client software name, version or expected broker");
+        }
+        // A client that reached another broker than its metadata names must bootstrap again.
+        if (data.clusterId() != null
+                && (data.nodeId() != services.getBrokerId()
+                        || !data.clusterId().equals(ImageQueries.formatClusterId(services.getImage())))) {
+            throw new RequestException(
+                    Errors.REBOOTSTRAP_REQUIRED,
+                    "This is not nodeId=%d of clusterId=%s".formatted(data.nodeId(), data.clusterId()));
+        }
+        return CompletableFuture.completedFuture(createResponse(Errors.NONE));
+    }
+
+    /** Returns the supported versions; an unsupported request version gets them too, in the schema of version 0. */
+    public ApiVersionsResponseData createResponse(Errors error) {
+        return new ApiVersionsResponseData()
+                .setErrorCode(error.code())
+                .setApiKeys(new ApiVersionsResponseData.ApiVersionCollection(advertisedVersions.get()));
+    }
+}

@@ -1,0 +1,98 @@
+package io.tierlog.server.cluster;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.Topic;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ShardServices;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponsePartition;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
+
+/** Answers DescribeTopicPartitions, in pages that are ordered by topic name and partition index. */
+public final class DescribeTopicPartitionsHandler implements ApiHandler<DescribeTopicPartitionsRequest> {
+    private static final int MAX_PAGE_PARTITIONS = 2000;
+
+    private final ShardServices services;
+
+    public DescribeTopicPartitionsHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<DescribeTopicPartitionsResponseData> handleRequest(
+            RequestContext context, DescribeTopicPartitionsRequest request) {
+        return services.refreshImage().thenApply(image -> describePage(image, request.data()));
+    }
+
+    private static DescribeTopicPartitionsResponseData describePage(
+            MetadataImage image, DescribeTopicPartitionsRequestData request) {
+        NavigableSet<String> names = request.topics().isEmpty()
+                ? new TreeSet<>(image.topicIdsByName().keySet())
+                : request.topics().stream().map(topic -> topic.name()).collect(Collectors.toCollection(TreeSet::new));
+        DescribeTopicPartitionsRequestData.Cursor cursor = request.cursor();
+        if (cursor != null
+                && (cursor.partitionIndex() < 0
+                        || (!request.topics().isEmpty() && !names.contains(cursor.topicName())))) {
+            throw new RequestException(Errors.INVALID_REQUEST, "The cursor is outside the requested topics");
+        }
+        DescribeTopicPartitionsResponseData response = new DescribeTopicPartitionsResponseData();
+        int remainingCount = Math.clamp(request.responsePartitionLimit(), 1, MAX_PAGE_PARTITIONS);
+        for (String name : cursor == null ? names : names.tailSet(cursor.topicName())) {
+            int startIndex = cursor != null && name.equals(cursor.topicName()) ? cursor.partitionIndex() : 0;
+            if (remainingCount == 0) {
+                return response.setNextCursor(createCursor(name, startIndex));
+            }
+            DescribeTopicPartitionsResponseTopic result = new DescribeTopicPartitionsResponseTopic().setName(name);
+            response.topics().add(result);
+            Topic topic = image.getTopic(name);
+            if (topic == null) {
+                result.setErrorCode(
+                        MetadataHandler.selectUnknownTopicError(name).code());
+                continue;
+            }
+            result.setTopicId(ImageQueries.convertToKafkaId(topic.topicId()))
+                    .setIsInternal(topic.isInternal())
+                    .setTopicAuthorizedOperations(AuthorizedOperations.TOPIC_OPERATIONS);
+            for (int index = startIndex; index < topic.partitions().size(); index++, remainingCount--) {
+                if (remainingCount == 0) {
+                    return response.setNextCursor(createCursor(name, index));
+                }
+                result.partitions()
+                        .add(describePartition(
+                                image, index, topic.partitions().get(index).state()));
+            }
+        }
+        return response;
+    }
+
+    private static DescribeTopicPartitionsResponsePartition describePartition(
+            MetadataImage image, int index, PartitionState state) {
+        return new DescribeTopicPartitionsResponsePartition()
+                .setPartitionIndex(index)
+                .setLeaderId(ImageQueries.getListedLeaderId(image, state))
+                .setLeaderEpoch(state.leaderEpoch())
+                .setReplicaNodes(state.replicas())
+                .setIsrNodes(state.isr())
+                .setEligibleLeaderReplicas(state.eligibleReplicas())
+                .setLastKnownElr(List.of())
+                .setOfflineReplicas(ImageQueries.getOfflineReplicas(image, state));
+    }
+
+    private static DescribeTopicPartitionsResponseData.Cursor createCursor(String topicName, int index) {
+        return new DescribeTopicPartitionsResponseData.Cursor()
+                .setTopicName(topicName)
+                .setPartitionIndex(index);
+    }
+}

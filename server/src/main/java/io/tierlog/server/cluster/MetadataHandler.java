@@ -1,0 +1,120 @@
+package io.tierlog.server.cluster;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.metadata.Topic;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ShardServices;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers Metadata. It never creates a topic. */
+public final class MetadataHandler implements ApiHandler<MetadataRequest> {
+    private static final short FIRST_TOPIC_ID_VERSION = 12;
+
+    private final ShardServices services;
+    private final TopicMetadataCache cache = new TopicMetadataCache();
+
+    public MetadataHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<MetadataResponseData> handleRequest(RequestContext context, MetadataRequest request) {
+        if (!request.isAllTopics()
+                && request.version() < FIRST_TOPIC_ID_VERSION
+                && request.data().topics().stream().anyMatch(MetadataHandler::isNamedById)) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST, "Metadata version=%d requires topic names".formatted(request.version()));
+        }
+        return services.refreshImageUnless(image -> !request.isAllTopics()
+                        && request.data().topics().stream().allMatch(topic -> findTopic(image, topic) != null))
+                .thenApply(image -> createResponse(image, request));
+    }
+
+    private MetadataResponseData createResponse(MetadataImage image, MetadataRequest request) {
+        MetadataResponseData response = new MetadataResponseData()
+                .setClusterId(ImageQueries.formatClusterId(image))
+                .setControllerId(ImageQueries.selectControllerId(image, services.getBrokerId()));
+        if (request.data().includeClusterAuthorizedOperations()) {
+            response.setClusterAuthorizedOperations(AuthorizedOperations.CLUSTER_OPERATIONS);
+        }
+        for (BrokerRegistration broker : image.brokers().values()) {
+            if (ImageQueries.isListed(broker)) {
+                response.brokers()
+                        .add(new MetadataResponseBroker()
+                                .setNodeId(broker.brokerId())
+                                .setHost(broker.clientAddress().host())
+                                .setPort(broker.clientAddress().port())
+                                .setRack(broker.rack()));
+            }
+        }
+        int operations = request.data().includeTopicAuthorizedOperations()
+                ? AuthorizedOperations.TOPIC_OPERATIONS
+                : AuthorizedOperations.OMITTED;
+        if (request.isAllTopics()) {
+            for (Topic topic : image.topics().values()) {
+                response.topics().add(cache.getTopicMetadata(image, topic, request.version(), operations));
+            }
+            return response;
+        }
+        // A repeated topic is answered once, so a small request cannot cause a huge response.
+        Set<Object> answeredKeys = new HashSet<>();
+        for (MetadataRequestTopic requestTopic : request.data().topics()) {
+            if (answeredKeys.add(isNamedById(requestTopic) ? requestTopic.topicId() : requestTopic.name())) {
+                if (answeredKeys.size() > MetadataLimits.MAX_PARTITION_COUNT) {
+                    throw new RequestException(
+                            Errors.INVALID_REQUEST, "The request names more topics than a cluster can have");
+                }
+                Topic topic = findTopic(image, requestTopic);
+                response.topics()
+                        .add(
+                                topic == null
+                                        ? describeUnknownTopic(requestTopic)
+                                        : cache.getTopicMetadata(image, topic, request.version(), operations));
+            }
+        }
+        return response;
+    }
+
+    private static MetadataResponseTopic describeUnknownTopic(MetadataRequestTopic topic) {
+        if (isNamedById(topic)) {
+            return new MetadataResponseTopic()
+                    .setName(null)
+                    .setTopicId(topic.topicId())
+                    .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
+        }
+        return new MetadataResponseTopic()
+                .setName(topic.name())
+                .setErrorCode(selectUnknownTopicError(topic.name()).code());
+    }
+
+    static Errors selectUnknownTopicError(String name) {
+        return org.apache.kafka.common.internals.Topic.isValid(name)
+                ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+                : Errors.INVALID_TOPIC_EXCEPTION;
+    }
+
+    private static @Nullable Topic findTopic(MetadataImage image, MetadataRequestTopic topic) {
+        return isNamedById(topic)
+                ? image.getTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
+                : image.getTopic(topic.name());
+    }
+
+    private static boolean isNamedById(MetadataRequestTopic topic) {
+        return topic.name() == null || !topic.topicId().equals(Uuid.ZERO_UUID);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.cluster;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,163 @@
+package io.tierlog.server.fetch;
+
+import io.tierlog.broker.ReadSession;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.network.ClientConnection;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers Fetch. Every sender is treated as a consumer, since brokers replicate over their own protocol. */
+public final class FetchHandler implements ApiHandler<FetchRequest> {
+    private static final short FIRST_FOLLOWER_READ_VERSION = 11;
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+    /** The response limit while the shard's unwritten responses exceed their budget. */
+    private static final int REDUCED_RESPONSE_BYTES = 64 << 10;
+
+    private static final int MAX_WAIT_MS = 300_000;
+
+    /** Beyond this many partitions in the shard's sessions and waiting fetches, a fetch gets no session and does not wait. */
+    private static final int MAX_TRACKED_PARTITIONS = 500_000;
+
+    private final ShardServices services;
+    private int trackedPartitionCount;
+    private int lastSessionId;
+
+    public FetchHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<FetchResponseData> handleRequest(RequestContext context, FetchRequest request) {
+        FetchRequestData data = request.data();
+        boolean usesTopicIds = usesTopicIds(context);
+        return services.refreshImageUnless(
+                        image -> data.topics().stream().allMatch(topic -> hasPartitions(image, topic, usesTopicIds)))
+                .thenCompose(image -> startFetch(context, data, image));
+    }
+
+    private CompletableFuture<FetchResponseData> startFetch(
+            RequestContext context, FetchRequestData request, MetadataImage image) {
+        if (context.connection().isClosed()) {
+            return CompletableFuture.completedFuture(new FetchResponseData());
+        }
+        FetchSession session = openSession(context, request);
+        FetchResponseBuilder builder = new FetchResponseBuilder(
+                context.getVersion(), request.isolationLevel() == IsolationLevel.READ_COMMITTED.id());
+        applyChanges(session, request, image, usesTopicIds(context), builder);
+        boolean withinLimit = trackedPartitionCount <= MAX_TRACKED_PARTITIONS;
+        CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
+        session.getReader()
+                .fetchRecords(createOptions(context, request, withinLimit && !builder.hasUnknownPartition()), reads -> {
+                    for (ReadSession.PartitionRead read : reads) {
+                        builder.addRead(session.getTopicName(read.partitionId().topicId()), read, services.getImage());
+                    }
+                    // A session has only existing partitions. After its end, the client repeats all of its partitions.
+                    boolean keepSession = request.sessionEpoch() != FetchMetadata.FINAL_EPOCH
+                            && withinLimit
+                            && !builder.hasUnknownPartition()
+                            && !session.isEmpty();
+                    if (!keepSession) {
+                        context.connection().replaceShardState(null);
+                    }
+                    response.complete(builder.buildResponse(
+                            keepSession ? session.getSessionId() : FetchMetadata.INVALID_SESSION_ID));
+                });
+        return response;
+    }
+
+    private FetchSession openSession(RequestContext context, FetchRequestData request) {
+        ClientConnection connection = context.connection();
+        if (request.sessionEpoch() != FetchMetadata.INITIAL_EPOCH
+                && request.sessionEpoch() != FetchMetadata.FINAL_EPOCH) {
+            if (!(connection.getShardState() instanceof FetchSession session)
+                    || session.getSessionId() != request.sessionId()) {
+                throw new RequestException(
+                        Errors.FETCH_SESSION_ID_NOT_FOUND, "This connection has no sessionId=" + request.sessionId());
+            }
+            session.advanceEpoch(request.sessionEpoch(), usesTopicIds(context));
+            return session;
+        }
+        lastSessionId = lastSessionId % Integer.MAX_VALUE + 1;
+        ReadSession reader = services.getLogService()
+                .openReadSession(connection.getRemoteAddress().toString());
+        FetchSession session = new FetchSession(
+                lastSessionId, usesTopicIds(context), reader, change -> trackedPartitionCount += change);
+        connection.replaceShardState(session);
+        return session;
+    }
+
+    private static void applyChanges(
+            FetchSession session,
+            FetchRequestData request,
+            MetadataImage image,
+            boolean usesTopicIds,
+            FetchResponseBuilder builder) {
+        for (FetchTopic requestTopic : request.topics()) {
+            Topic topic = findTopic(image, requestTopic, usesTopicIds);
+            for (FetchPartition partition : requestTopic.partitions()) {
+                if (topic != null && ImageQueries.hasPartition(topic, partition.partition())) {
+                    session.updatePartition(topic, partition);
+                } else {
+                    builder.addUnknownPartition(requestTopic, partition.partition(), topic != null);
+                }
+            }
+        }
+        for (ForgottenTopic topic : request.forgottenTopicsData()) {
+            UUID topicId = usesTopicIds
+                    ? ImageQueries.convertFromKafkaId(topic.topicId())
+                    : image.topicIdsByName().get(topic.topic());
+            if (topicId != null) {
+                topic.partitions().forEach(index -> session.removePartition(new PartitionId(topicId, index)));
+            }
+        }
+    }
+
+    private static ReadSession.FetchOptions createOptions(
+            RequestContext context, FetchRequestData request, boolean mayWait) {
+        int maxBytes = Math.clamp(
+                request.maxBytes(),
+                0,
+                context.connection().hasResponseBudget() ? MAX_RESPONSE_BYTES : REDUCED_RESPONSE_BYTES);
+        return new ReadSession.FetchOptions(
+                Math.clamp(request.minBytes(), 0, Math.max(1, maxBytes)),
+                maxBytes,
+                mayWait ? Math.clamp(request.maxWaitMs(), 0, MAX_WAIT_MS) : 0,
+                context.getVersion() >= FIRST_FOLLOWER_READ_VERSION,
+                request.rackId());
+    }
+
+    private static boolean hasPartitions(MetadataImage image, FetchTopic requestTopic, boolean usesTopicIds) {
+        Topic topic = findTopic(image, requestTopic, usesTopicIds);
+        return topic != null
+                && requestTopic.partitions().stream()
+                        .allMatch(partition -> ImageQueries.hasPartition(topic, partition.partition()));
+    }
+
+    private static @Nullable Topic findTopic(MetadataImage image, FetchTopic topic, boolean usesTopicIds) {
+        return usesTopicIds
+                ? image.getTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
+                : image.getTopic(topic.topic());
+    }
+
+    private static boolean usesTopicIds(RequestContext context) {
+        return context.getVersion() >= FetchResponseBuilder.FIRST_TOPIC_ID_VERSION;
+    }
+}

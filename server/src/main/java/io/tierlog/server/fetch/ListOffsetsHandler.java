@@ -1,0 +1,99 @@
+package io.tierlog.server.fetch;
+
+import io.tierlog.broker.LogService;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Answers ListOffsets. Without transactions, both isolation levels have the same answers. */
+public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
+    /** For requests that carry no timeout; below the clients' default request timeout. */
+    private static final int DEFAULT_TIMEOUT_MS = 25_000;
+
+    /** The first version that defines the timestamp constant {@code -1 - index}. */
+    private static final List<Integer> FIRST_VERSIONS_OF_CONSTANTS = List.of(1, 1, 7, 8, 9, 11);
+
+    private static final short FIRST_LEADER_EPOCH_VERSION = 4;
+    private static final short FIRST_OFFSET_NOT_AVAILABLE_VERSION = 5;
+
+    private final ShardServices services;
+
+    public ListOffsetsHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<ListOffsetsResponseData> handleRequest(
+            RequestContext context, ListOffsetsRequest request) {
+        return services.refreshImageUnless(image ->
+                        ImageQueries.hasTopics(image, request.topics().stream().map(ListOffsetsTopic::name)))
+                .thenCompose(image -> listOffsets(image, request));
+    }
+
+    private CompletableFuture<ListOffsetsResponseData> listOffsets(MetadataImage image, ListOffsetsRequest request) {
+        short version = request.version();
+        ListOffsetsResponseData response = new ListOffsetsResponseData();
+        ResponseCollector collector = new ResponseCollector();
+        for (ListOffsetsTopic topic : request.topics()) {
+            ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
+            response.topics().add(topicResponse);
+            for (ListOffsetsPartition partition : topic.partitions()) {
+                ListOffsetsPartitionResponse result =
+                        new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
+                topicResponse.partitions().add(result);
+                collector.addOperation(
+                        () -> listOffset(image, request, topic.name(), partition),
+                        listed -> result.setOffset(listed.offset())
+                                .setTimestamp(listed.timestamp())
+                                .setLeaderEpoch(
+                                        version >= FIRST_LEADER_EPOCH_VERSION
+                                                ? listed.leaderEpoch()
+                                                : LogPosition.NO_EPOCH),
+                        (code, _) -> result.setErrorCode(translateError(code, version)));
+            }
+        }
+        return collector.completeWith(response);
+    }
+
+    private CompletableFuture<LogService.ListedOffset> listOffset(
+            MetadataImage image, ListOffsetsRequest request, String topicName, ListOffsetsPartition partition) {
+        if (request.duplicatePartitions().contains(new TopicPartition(topicName, partition.partitionIndex()))) {
+            throw new RequestException(Errors.INVALID_REQUEST, "The request names a partition more than once");
+        }
+        long timestamp = partition.timestamp();
+        if (timestamp < 0
+                && (timestamp < -FIRST_VERSIONS_OF_CONSTANTS.size()
+                        || request.version() < FIRST_VERSIONS_OF_CONSTANTS.get((int) (-1 - timestamp)))) {
+            throw new RequestException(
+                    Errors.UNSUPPORTED_VERSION,
+                    "timestamp=%d is not defined in version=%d".formatted(timestamp, request.version()));
+        }
+        return services.getLogService()
+                .listOffset(
+                        ImageQueries.requirePartition(image, topicName, partition.partitionIndex()),
+                        partition.currentLeaderEpoch(),
+                        timestamp,
+                        request.timeoutMs() > 0 ? request.timeoutMs() : DEFAULT_TIMEOUT_MS);
+    }
+
+    private static short translateError(short errorCode, short version) {
+        return errorCode == Errors.OFFSET_NOT_AVAILABLE.code() && version < FIRST_OFFSET_NOT_AVAILABLE_VERSION
+                ? Errors.LEADER_NOT_AVAILABLE.code()
+                : errorCode;
+    }
+}

@@ -1,0 +1,57 @@
+package io.tierlog.server.fetch;
+
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+
+/** Answers OffsetForLeaderEpoch, with which consumers validate their position after a leader change. */
+public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForLeaderEpochRequest> {
+    private final ShardServices services;
+
+    public OffsetForLeaderEpochHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public CompletableFuture<OffsetForLeaderEpochResponseData> handleRequest(
+            RequestContext context, OffsetsForLeaderEpochRequest request) {
+        Collection<OffsetForLeaderTopic> topics = request.data().topics();
+        return services.refreshImageUnless(
+                        image -> ImageQueries.hasTopics(image, topics.stream().map(OffsetForLeaderTopic::topic)))
+                .thenCompose(image -> findEpochEnds(image, topics));
+    }
+
+    private CompletableFuture<OffsetForLeaderEpochResponseData> findEpochEnds(
+            MetadataImage image, Collection<OffsetForLeaderTopic> topics) {
+        OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+        ResponseCollector collector = new ResponseCollector();
+        for (OffsetForLeaderTopic topic : topics) {
+            OffsetForLeaderTopicResult topicResult = new OffsetForLeaderTopicResult().setTopic(topic.topic());
+            response.topics().add(topicResult);
+            for (OffsetForLeaderPartition partition : topic.partitions()) {
+                EpochEndOffset result = new EpochEndOffset().setPartition(partition.partition());
+                topicResult.partitions().add(result);
+                collector.addOperation(
+                        () -> services.getLogService()
+                                .findEpochEnd(
+                                        ImageQueries.requirePartition(image, topic.topic(), partition.partition()),
+                                        partition.currentLeaderEpoch(),
+                                        partition.leaderEpoch()),
+                        position -> result.setLeaderEpoch(position.epoch()).setEndOffset(position.endOffset()),
+                        (code, _) -> result.setErrorCode(code));
+            }
+        }
+        return collector.completeWith(response);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.fetch;
+
+import org.jspecify.annotations.NullMarked;

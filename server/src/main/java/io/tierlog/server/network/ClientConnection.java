@@ -1,0 +1,370 @@
+package io.tierlog.server.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection. Consecutive Produce requests run concurrently; any other request runs alone. Responses are
+ * written in request order, once per loop iteration. Owned by its current shard.
+ */
+public final class ClientConnection {
+    /** State of a connection that belongs to one shard. A connection that has such state does not move. */
+    public interface ShardState {
+        void close();
+    }
+
+    /** For {@link #recordWriteTarget}: the request wrote to several shards or to none. */
+    public static final int NO_SHARD = ShardAffinity.NO_SHARD;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+
+    /** The approximate memory of the objects that track one request or one incomplete write. */
+    private static final int TRACKING_BYTES = 512;
+
+    private static final int MAX_READS_PER_ITERATION = 8;
+
+    private final Channel channel;
+    private final InetSocketAddress remoteAddress;
+    private final ListenerConfig config;
+    private final FrameReader frames;
+    private final ShardAffinity affinity = new ShardAffinity();
+    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
+
+    private ListenerShard shard;
+    private @Nullable ListenerShard migrationTarget;
+    private @Nullable ShardState shardState;
+    private long inFlightBytes;
+    private int chargedInputBytes;
+    private long unwrittenBytes;
+    private long lastActivityNanos;
+    private long inputStartNanos;
+    private long lastWriteProgressNanos;
+    private boolean flushScheduled;
+    private boolean throttled;
+    private boolean reading = true;
+    private boolean closed;
+    private boolean expectsResponses = true;
+
+    ClientConnection(Channel channel, InetSocketAddress remoteAddress, ListenerShard shard) {
+        this.channel = channel;
+        this.remoteAddress = remoteAddress;
+        this.shard = shard;
+        this.config = shard.getConfig();
+        this.frames = new FrameReader(config, channel.alloc());
+    }
+
+    public InetSocketAddress getRemoteAddress() {
+        return remoteAddress;
+    }
+
+    /** Returns the client's identity. The listener does not authenticate. */
+    public KafkaPrincipal getPrincipal() {
+        return KafkaPrincipal.ANONYMOUS;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    public @Nullable ShardState getShardState() {
+        return shardState;
+    }
+
+    /** Closes the previous state and keeps {@code state} until the connection closes. */
+    public void replaceShardState(@Nullable ShardState state) {
+        ShardState previousState = shardState;
+        shardState = state;
+        if (previousState != null) {
+            previousState.close();
+        }
+    }
+
+    /** Returns whether the shard's unwritten responses are below their limit. */
+    public boolean hasResponseBudget() {
+        return shard.getResponseBudget().hasCapacity();
+    }
+
+    /**
+     * Records a Produce request that wrote only to {@code shardIndex}, or {@link #NO_SHARD}.
+     *
+     * @param expectsResponse false for {@code acks=0}, whose sender may disconnect before its requests have started
+     */
+    public void recordWriteTarget(int shardIndex, boolean expectsResponse) {
+        expectsResponses = expectsResponse;
+        if (affinity.recordRequest(shardIndex, shard.getIndex()) && shardState == null && !closed) {
+            migrationTarget = shard.getSibling(shardIndex);
+        }
+    }
+
+    /** Starts no further request for {@code throttleTimeMs}. */
+    public void throttleRequests(int throttleTimeMs) {
+        if (!throttled) {
+            throttled = true;
+            shard.getEventLoop().schedule(Duration.ofMillis(throttleTimeMs), () -> {
+                throttled = false;
+                scheduleFlush();
+            });
+        }
+    }
+
+    /** Closes the connection and drops the requests that have not started. */
+    public void close() {
+        expectsResponses = true;
+        markClosed();
+        channel.close();
+    }
+
+    @Override
+    public String toString() {
+        return remoteAddress.toString();
+    }
+
+    /** Hands the accepted channel to its first shard. */
+    void register() {
+        channel.config().setRecvByteBufAllocator(new ReadBufferSource());
+        channel.pipeline().addLast(new ChannelEvents());
+        shard.registerChannel(channel);
+    }
+
+    void scheduleFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            shard.scheduleFlush(this);
+        }
+    }
+
+    /** Writes the responses that are next in order, then starts the requests that they held back. */
+    void flush(ResponseWriter writer) {
+        try {
+            while (!exchanges.isEmpty() && exchanges.getFirst().isComplete()) {
+                Exchange exchange = exchanges.removeFirst();
+                inFlightBytes -= exchange.chargedBytes;
+                shard.getRequestBudget().addBytes(-exchange.chargedBytes);
+                lastActivityNanos = shard.getCoarseNanos();
+                exchange.writeResponse(writer);
+            }
+        } catch (RuntimeException e) {
+            LOG.error("Closing the connection of client={}: a response could not be encoded", this, e);
+            close();
+            // Later exchanges may be complete and still hold budget.
+            shard.scheduleFlush(this);
+        }
+        sendResponses(writer);
+        flushScheduled = false;
+        processInput();
+        if (migrationTarget != null && exchanges.isEmpty() && unwrittenBytes == 0 && !throttled && !flushScheduled) {
+            migrateTo(migrationTarget);
+        }
+    }
+
+    /** Returns the memory of an incomplete frame that began before {@code deadlineNanos}. */
+    long getStalledInputBytes(long deadlineNanos) {
+        boolean waitsForServer = !exchanges.isEmpty() || throttled;
+        return !waitsForServer && inputStartNanos - deadlineNanos < 0 ? chargedInputBytes : 0;
+    }
+
+    /** Returns the unwritten response bytes, if no write has completed since {@code deadlineNanos}. */
+    long getStalledOutputBytes(long deadlineNanos) {
+        return lastWriteProgressNanos - deadlineNanos < 0 ? unwrittenBytes : 0;
+    }
+
+    boolean isIdleSince(long deadlineNanos) {
+        return lastActivityNanos - deadlineNanos < 0 && exchanges.isEmpty();
+    }
+
+    private void sendResponses(ResponseWriter writer) {
+        int sizeBytes = writer.getSizeBytes();
+        if (closed || sizeBytes == 0) {
+            writer.discard();
+            return;
+        }
+        shard.getMetrics().sentBytes().add(sizeBytes);
+        ChannelFuture write = writer.sendTo(channel);
+        if (!write.isDone()) {
+            if (unwrittenBytes == 0) {
+                lastWriteProgressNanos = shard.getCoarseNanos();
+            }
+            addUnwrittenBytes(sizeBytes + TRACKING_BYTES);
+            write.addListener(_ -> {
+                lastWriteProgressNanos = shard.getCoarseNanos();
+                addUnwrittenBytes(-sizeBytes - TRACKING_BYTES);
+                scheduleFlush();
+            });
+        }
+    }
+
+    private void addUnwrittenBytes(int bytes) {
+        unwrittenBytes += bytes;
+        shard.getResponseBudget().addBytes(bytes);
+    }
+
+    private void processInput() {
+        try {
+            int frameBytes;
+            while ((frameBytes = frames.getCompleteFrameBytes()) != FrameReader.INCOMPLETE && canStartRequest()) {
+                startRequest(frameBytes);
+            }
+            boolean hasCompleteFrame = frameBytes != FrameReader.INCOMPLETE;
+            if (closed && !hasCompleteFrame) {
+                frames.release();
+            }
+            boolean hasBudget = shard.getRequestBudget().hasCapacity();
+            boolean hasReadSpace = frames.retainRemainder(hasBudget);
+            boolean needsBudget = !hasReadSpace || (!hasBudget && inFlightBytes > 0 && !frames.hasInput());
+            if (needsBudget && !closed) {
+                shard.awaitRequestBudget(this);
+            }
+            setReading(!hasCompleteFrame && !needsBudget);
+        } catch (RuntimeException e) {
+            shard.reportInvalidRequest(this, e);
+            close();
+        }
+        chargeInputBytes(frames.getPrivateBytes());
+    }
+
+    private boolean canStartRequest() {
+        if (throttled || migrationTarget != null || unwrittenBytes >= config.maxConnectionUnwrittenBytes()) {
+            return false;
+        }
+        return exchanges.isEmpty()
+                || (frames.isProduceFrame()
+                        && exchanges.getLast().allowsPipelining()
+                        && exchanges.size() < config.maxConnectionRequests()
+                        && inFlightBytes < config.maxConnectionRequestBytes());
+    }
+
+    private void startRequest(int frameBytes) {
+        // Other requests can wait for as long as their client chooses, so they must not hold the producers' budget.
+        int chargedBytes = frames.isProduceFrame() ? frameBytes + TRACKING_BYTES : 0;
+        ByteBuf frame = frames.takeFrame(frameBytes);
+        try {
+            Exchange exchange = shard.getProcessor().parseRequest(this, frame);
+            exchange.chargedBytes = chargedBytes;
+            inFlightBytes += chargedBytes;
+            shard.getRequestBudget().addBytes(chargedBytes);
+            shard.getMetrics().requests().increment();
+            shard.getMetrics().receivedBytes().add(frameBytes);
+            inputStartNanos = shard.getCoarseNanos();
+            exchanges.addLast(exchange);
+            exchange.start();
+        } finally {
+            frame.release();
+        }
+    }
+
+    private void chargeInputBytes(int bytes) {
+        if (bytes != chargedInputBytes) {
+            if (bytes > chargedInputBytes) {
+                inputStartNanos = shard.getCoarseNanos();
+            }
+            shard.getRequestBudget().addBytes(bytes - chargedInputBytes);
+            chargedInputBytes = bytes;
+        }
+    }
+
+    private void setReading(boolean enabled) {
+        if (reading != enabled && !closed) {
+            reading = enabled;
+            channel.config().setAutoRead(enabled);
+        }
+    }
+
+    private void migrateTo(ListenerShard target) {
+        migrationTarget = null;
+        setReading(false);
+        chargeInputBytes(0);
+        shard.removeConnection(this);
+        shard.getMetrics().migratedConnections().increment();
+        channel.deregister().addListener(_ -> {
+            shard = target;
+            target.registerChannel(channel);
+        });
+    }
+
+    private void markClosed() {
+        if (expectsResponses) {
+            frames.release();
+            chargeInputBytes(0);
+        }
+        if (!closed) {
+            closed = true;
+            migrationTarget = null;
+            shard.removeConnection(this);
+            replaceShardState(null);
+            scheduleFlush();
+        }
+    }
+
+    private final class ChannelEvents extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRegistered(ChannelHandlerContext context) {
+            lastActivityNanos = shard.getCoarseNanos();
+            if (!shard.addConnection(ClientConnection.this)) {
+                close();
+            } else if (!reading) {
+                scheduleFlush();
+            }
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            frames.addInput((ByteBuf) message);
+            if (closed) {
+                frames.release();
+            }
+            processInput();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            markClosed();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause instanceof IOException) {
+                LOG.debug("The connection of client={} failed: {}", ClientConnection.this, cause.toString());
+            } else {
+                LOG.error(
+                        "Closing the connection of client={} after an unexpected error", ClientConnection.this, cause);
+            }
+            close();
+        }
+    }
+
+    /** Lets the frame reader choose the buffer of each read. Netty reads again only after a read that filled it. */
+    private final class ReadBufferSource extends DefaultMaxMessagesRecvByteBufAllocator {
+        ReadBufferSource() {
+            super(MAX_READS_PER_ITERATION);
+        }
+
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public ByteBuf allocate(ByteBufAllocator allocator) {
+                    return frames.acquireReadBuffer(
+                            shard.getReadBuffer(), shard.getRequestBudget().hasCapacity());
+                }
+
+                @Override
+                public int guess() {
+                    return FrameReader.SMALL_FRAME_BYTES;
+                }
+            };
+        }
+    }
+}

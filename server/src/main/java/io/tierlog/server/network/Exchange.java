@@ -1,0 +1,36 @@
+package io.tierlog.server.network;
+
+/** One request in flight and its response. Used on the shard of its connection. */
+public abstract class Exchange {
+    private final ClientConnection connection;
+    private boolean complete;
+    int chargedBytes;
+
+    protected Exchange(ClientConnection connection) {
+        this.connection = connection;
+    }
+
+    /** Starts the work, which ends with one call of {@link #markComplete}, possibly within this call. Must not throw. */
+    protected abstract void start();
+
+    /** Returns whether a following Produce request may start before this one is answered. */
+    protected boolean allowsPipelining() {
+        return false;
+    }
+
+    /** Writes the response, if there is one, and releases all buffers. Called once, on a closed connection too. */
+    protected abstract void writeResponse(ResponseWriter writer);
+
+    protected final ClientConnection getConnection() {
+        return connection;
+    }
+
+    protected final void markComplete() {
+        complete = true;
+        connection.scheduleFlush();
+    }
+
+    final boolean isComplete() {
+        return complete;
+    }
+}

@@ -1,0 +1,128 @@
+package io.tierlog.server.network;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.system.NettyEventLoop;
+import io.tierlog.common.system.NettyTransport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts client connections on its own thread and distributes them over the shards' event loops. */
+public final class KafkaListener implements AutoCloseable {
+    /** One shard's event loop and the processor of its requests. */
+    public record Shard(EventLoop eventLoop, RequestProcessor processor) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
+
+    /** The kernel lowers this to {@code net.core.somaxconn}. */
+    private static final int ACCEPT_BACKLOG = 65_535;
+
+    private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(500);
+
+    private final ListenerConfig config;
+    private final ListenerMetrics metrics;
+    private final ByteBufAllocator allocator;
+    private final EventLoop acceptorLoop;
+    private final List<ListenerShard> shards = new ArrayList<>();
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Channel serverChannel = NettyTransport.SERVER_CHANNEL_FACTORY.newChannel();
+
+    private KafkaListener(NodeEnvironment environment, ListenerConfig config, List<Shard> requestShards) {
+        this.config = config;
+        this.metrics = ListenerMetrics.register(environment.metrics());
+        this.allocator = environment.allocator();
+        this.acceptorLoop = environment.threads().createEventLoop("client-acceptor");
+        for (Shard shard : requestShards) {
+            shards.add(new ListenerShard(shards.size(), shards, shard, environment, config, metrics));
+        }
+        environment.metrics().registerGauge("client_connections", "Open client connections", connectionCount::get);
+    }
+
+    /** Listens on {@code address}; {@code shards} is in shard order. */
+    public static KafkaListener start(
+            NodeEnvironment environment, ListenerConfig config, Endpoint address, List<Shard> shards)
+            throws IOException {
+        KafkaListener listener = new KafkaListener(environment, config, shards);
+        listener.bind(address);
+        return listener;
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+    }
+
+    /** Sends the responses that are ready and closes every connection. Blocks, so it must not run on an event loop. */
+    @Override
+    public void close() {
+        serverChannel.close().awaitUninterruptibly();
+        for (ListenerShard shard : shards) {
+            NettyEventLoop.unwrap(shard.getEventLoop()).submit(shard::close).awaitUninterruptibly();
+        }
+    }
+
+    private void bind(Endpoint address) throws IOException {
+        shards.forEach(ListenerShard::start);
+        serverChannel.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
+        serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        serverChannel.pipeline().addLast(new Acceptor());
+        NettyEventLoop.unwrap(acceptorLoop).register(serverChannel).syncUninterruptibly();
+        ChannelFuture bound = serverChannel
+                .bind(new InetSocketAddress(address.host(), address.port()))
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            throw new IOException(
+                    "Cannot listen on listen.address=%s: %s".formatted(address, bound.cause()), bound.cause());
+        }
+    }
+
+    private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private int nextShardIndex;
+        private boolean atLimit;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            Channel channel = (Channel) message;
+            if (connectionCount.get() >= config.maxConnections()) {
+                if (!atLimit) {
+                    LOG.warn("Refusing client connections: maxConnections={} are open", config.maxConnections());
+                }
+                atLimit = true;
+                metrics.rejectedConnections().increment();
+                channel.unsafe().closeForcibly();
+                return;
+            }
+            atLimit = false;
+            connectionCount.incrementAndGet();
+            channel.config().setAllocator(allocator);
+            channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+            channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+            channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+            ListenerShard shard = shards.get(nextShardIndex);
+            nextShardIndex = (nextShardIndex + 1) % shards.size();
+            new ClientConnection(channel, (InetSocketAddress) channel.remoteAddress(), shard).register();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            // Without a pause, a persistent failure such as the open file limit would occupy a core.
+            LOG.warn("Cannot accept a client connection: {}", cause.toString());
+            serverChannel.config().setAutoRead(false);
+            acceptorLoop.schedule(
+                    ACCEPT_RETRY_DELAY, () -> serverChannel.config().setAutoRead(true));
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package io.tierlog.server.network;
+
+import io.netty.channel.Channel;
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.system.NettyEventLoop;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongBiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The client connections of one shard and the memory that they share. Owned by the shard's event loop. */
+final class ListenerShard {
+    private static final Logger LOG = LoggerFactory.getLogger(ListenerShard.class);
+    private static final int SWEEPS_PER_STALL_TIMEOUT = 4;
+
+    private final int index;
+    private final List<ListenerShard> shards;
+    private final EventLoop eventLoop;
+    private final RequestProcessor processor;
+    private final ListenerConfig config;
+    private final ListenerMetrics metrics;
+    private final Clock clock;
+    private final MemoryBudget requestBudget;
+    private final MemoryBudget responseBudget;
+    private final SharedReadBuffer readBuffer;
+    private final ResponseWriter writer;
+    private final Set<ClientConnection> connections = new LinkedHashSet<>();
+    private final LinkedHashSet<ClientConnection> budgetWaiters = new LinkedHashSet<>();
+    private final ArrayDeque<ClientConnection> flushQueue = new ArrayDeque<>();
+    private final Runnable flushTask = this::flushConnections;
+
+    private long coarseNanos;
+    private boolean flushTaskQueued;
+    private boolean invalidRequestLogged;
+    private boolean closed;
+
+    /** Creates the shard {@code index} of {@code shards}, a list that is complete before the first connection arrives. */
+    ListenerShard(
+            int index,
+            List<ListenerShard> shards,
+            KafkaListener.Shard shard,
+            NodeEnvironment environment,
+            ListenerConfig config,
+            ListenerMetrics metrics) {
+        this.index = index;
+        this.shards = shards;
+        this.eventLoop = shard.eventLoop();
+        this.processor = shard.processor();
+        this.config = config;
+        this.metrics = metrics;
+        this.clock = environment.clock();
+        this.requestBudget = new MemoryBudget(config.maxRequestBytes());
+        this.responseBudget = new MemoryBudget(config.maxUnwrittenBytes());
+        this.readBuffer = new SharedReadBuffer(environment.allocator());
+        this.writer = new ResponseWriter(environment.allocator());
+        environment
+                .metrics()
+                .registerGauge(
+                        "client_request_bytes",
+                        "Incomplete frames and Produce requests in flight",
+                        requestBudget::getUsedBytes);
+        environment
+                .metrics()
+                .registerGauge(
+                        "client_unwritten_bytes",
+                        "Response bytes that sockets have not accepted",
+                        responseBudget::getUsedBytes);
+    }
+
+    /** Starts the periodic checks. Callable from any thread. */
+    void start() {
+        eventLoop.execute(this::sweepConnections);
+    }
+
+    /** Hands an unregistered channel to this shard. Callable from any thread. */
+    void registerChannel(Channel channel) {
+        NettyEventLoop.unwrap(eventLoop).register(channel);
+    }
+
+    /** Returns false if the shard is closed. */
+    boolean addConnection(ClientConnection connection) {
+        return !closed && connections.add(connection);
+    }
+
+    void removeConnection(ClientConnection connection) {
+        connections.remove(connection);
+        budgetWaiters.remove(connection);
+    }
+
+    /** Flushes {@code connection} after the I/O events of this loop iteration. */
+    void scheduleFlush(ClientConnection connection) {
+        flushQueue.addLast(connection);
+        queueFlushTask();
+    }
+
+    /** Flushes {@code connection} once the request budget has capacity. */
+    void awaitRequestBudget(ClientConnection connection) {
+        budgetWaiters.add(connection);
+    }
+
+    void reportInvalidRequest(ClientConnection connection, RuntimeException cause) {
+        metrics.invalidRequests().increment();
+        // One line per sweep interval bounds the log volume that clients can cause.
+        if (!invalidRequestLogged) {
+            invalidRequestLogged = true;
+            LOG.warn("Closing the connection of client={} after an invalid request: {}", connection, cause.toString());
+        }
+    }
+
+    void close() {
+        closed = true;
+        flushConnections();
+        List.copyOf(connections).forEach(ClientConnection::close);
+        readBuffer.release();
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    ListenerShard getSibling(int shardIndex) {
+        return shards.get(shardIndex);
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    RequestProcessor getProcessor() {
+        return processor;
+    }
+
+    ListenerConfig getConfig() {
+        return config;
+    }
+
+    ListenerMetrics getMetrics() {
+        return metrics;
+    }
+
+    MemoryBudget getRequestBudget() {
+        return requestBudget;
+    }
+
+    MemoryBudget getResponseBudget() {
+        return responseBudget;
+    }
+
+    SharedReadBuffer getReadBuffer() {
+        return readBuffer;
+    }
+
+    /** Returns the monotonic time of the last sweep, which saves a clock read per request. */
+    long getCoarseNanos() {
+        return coarseNanos;
+    }
+
+    private void queueFlushTask() {
+        if (!flushTaskQueued) {
+            flushTaskQueued = true;
+            eventLoop.execute(flushTask);
+        }
+    }
+
+    private void flushConnections() {
+        flushTaskQueued = false;
+        // Connections that become ready during this pass wait for the next task.
+        for (int count = flushQueue.size(); count > 0; count--) {
+            flushQueue.removeFirst().flush(writer);
+        }
+        while (!budgetWaiters.isEmpty() && requestBudget.hasCapacity()) {
+            budgetWaiters.removeFirst().scheduleFlush();
+        }
+    }
+
+    private void sweepConnections() {
+        if (closed) {
+            return;
+        }
+        coarseNanos = clock.getMonotonicNanos();
+        invalidRequestLogged = false;
+        long idleDeadlineNanos = coarseNanos - config.idleTimeout().toNanos();
+        connections.stream()
+                .filter(connection -> connection.isIdleSince(idleDeadlineNanos))
+                .toList()
+                .forEach(ClientConnection::close);
+        if (!requestBudget.hasCapacity()) {
+            evictStalledConnections(requestBudget, ClientConnection::getStalledInputBytes);
+        }
+        if (!responseBudget.hasCapacity()) {
+            evictStalledConnections(responseBudget, ClientConnection::getStalledOutputBytes);
+        }
+        if (!budgetWaiters.isEmpty()) {
+            queueFlushTask();
+        }
+        eventLoop.schedule(config.stallTimeout().dividedBy(SWEEPS_PER_STALL_TIMEOUT), this::sweepConnections);
+    }
+
+    /** Closes the largest stalled connections until the stalled ones hold at most half of {@code budget}. */
+    private void evictStalledConnections(
+            MemoryBudget budget, ToLongBiFunction<ClientConnection, Long> stalledBytesFunction) {
+        record Candidate(ClientConnection connection, long stalledBytes) {}
+        Long deadlineNanos = coarseNanos - config.stallTimeout().toNanos();
+        List<Candidate> candidates = connections.stream()
+                .map(connection ->
+                        new Candidate(connection, stalledBytesFunction.applyAsLong(connection, deadlineNanos)))
+                .filter(candidate -> candidate.stalledBytes() > 0)
+                .sorted(Comparator.comparingLong(Candidate::stalledBytes).reversed())
+                .toList();
+        long stalledBytes =
+                candidates.stream().mapToLong(Candidate::stalledBytes).sum();
+        for (Candidate candidate : candidates) {
+            if (stalledBytes <= budget.getLimitBytes() / 2) {
+                break;
+            }
+            LOG.warn(
+                    "Closing the stalled connection of client={}, which holds {} bytes of an exhausted budget of {} bytes",
+                    candidate.connection(),
+                    candidate.stalledBytes(),
+                    budget.getLimitBytes());
+            metrics.evictedConnections().increment();
+            stalledBytes -= candidate.stalledBytes();
+            candidate.connection().close();
+        }
+    }
+}

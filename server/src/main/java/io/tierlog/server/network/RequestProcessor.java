@@ -1,0 +1,13 @@
+package io.tierlog.server.network;
+
+import io.netty.buffer.ByteBuf;
+
+/** Interprets the frames of the connections of one shard. Called on that shard. */
+public interface RequestProcessor {
+    /**
+     * Parses one request without side effects. An exception closes the connection.
+     *
+     * @param frame the request without its size prefix; valid until {@link Exchange#start} returns, unless retained
+     */
+    Exchange parseRequest(ClientConnection connection, ByteBuf frame);
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.network;
+
+import org.jspecify.annotations.NullMarked;

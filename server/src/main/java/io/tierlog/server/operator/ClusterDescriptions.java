@@ -1,0 +1,69 @@
+package io.tierlog.server.operator;
+
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.Topic;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/** Converts a metadata image into the operator API's description. */
+final class ClusterDescriptions {
+    private ClusterDescriptions() {}
+
+    static ClusterDescription describeImage(MetadataImage image, int answeringBrokerId, boolean controllerReachable) {
+        return new ClusterDescription(
+                image.clusterId(),
+                image.generation(),
+                image.clusterTimeMs(),
+                answeringBrokerId,
+                controllerReachable,
+                image.brokers().values().stream()
+                        .map(broker -> new ClusterDescription.BrokerEntry(
+                                broker.brokerId(), broker.clientAddress(), broker.rack(), broker.status()))
+                        .toList(),
+                image.topics().values().stream()
+                        .sorted(Comparator.comparing(Topic::name))
+                        .map(ClusterDescriptions::describeTopic)
+                        .toList());
+    }
+
+    private static ClusterDescription.TopicEntry describeTopic(Topic topic) {
+        return new ClusterDescription.TopicEntry(
+                topic.name(),
+                topic.topicId(),
+                topic.isInternal(),
+                IntStream.range(0, topic.partitions().size())
+                        .mapToObj(index ->
+                                describePartition(index, topic.partitions().get(index)))
+                        .toList());
+    }
+
+    private static ClusterDescription.PartitionEntry describePartition(int index, Partition partition) {
+        PartitionState state = partition.state();
+        RemoteLog remoteLog = partition.remoteLog();
+        long remoteSizeBytes = remoteLog.pages().stream()
+                        .mapToLong(page -> page.sizeBytes() - page.expiredBytes())
+                        .sum()
+                + remoteLog.segments().stream()
+                        .mapToLong(RemoteSegment::sizeBytes)
+                        .sum();
+        return new ClusterDescription.PartitionEntry(
+                index,
+                state.leaderId(),
+                state.leaderEpoch(),
+                state.replicas(),
+                state.isr(),
+                state.eligibleReplicas(),
+                state.addingReplicas(),
+                state.removingReplicas(),
+                state.minIsrSize(),
+                state.readOnly(),
+                remoteLog.logStartOffset(),
+                remoteLog.endOffset(),
+                remoteSizeBytes,
+                remoteLog.gaps());
+    }
+}

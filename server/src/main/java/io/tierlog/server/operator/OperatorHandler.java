@@ -1,0 +1,129 @@
+package io.tierlog.server.operator;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.api.BrokerServices;
+import io.tierlog.server.api.FutureExchange;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.network.ClientConnection;
+import io.tierlog.server.network.Exchange;
+import io.tierlog.server.network.ResponseWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers the requests of the operator API on one shard. */
+public final class OperatorHandler {
+    private final ShardServices services;
+
+    public OperatorHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    /** Parses the header of an operator request; {@code request} is a heap copy of the frame. */
+    public Exchange parseRequest(ClientConnection connection, ByteBuffer request) {
+        RequestHeaderData header =
+                new RequestHeaderData(new ByteBufferAccessor(request), OperatorProtocol.REQUEST_HEADER_VERSION);
+        byte[] body = new byte[request.remaining()];
+        request.get(body);
+        return new FutureExchange(
+                connection,
+                services.getEventLoop(),
+                header.correlationId(),
+                false,
+                // The description of a large cluster takes too long to encode on a shard.
+                () -> handleRequest(OperatorProtocol.decodeRequest(header.requestApiVersion(), body))
+                        .thenCompose(result -> services.getBroker()
+                                .worker()
+                                .submit(() -> createBody(OperatorProtocol.encodeResult(result)))),
+                failure -> createBody(OperatorProtocol.encodeFailure(failure)));
+    }
+
+    private static Consumer<ResponseWriter> createBody(byte[] encoded) {
+        return writer -> writer.writeByteArray(encoded);
+    }
+
+    private CompletableFuture<?> handleRequest(OperatorRequest<?> request) {
+        return switch (request) {
+            case OperatorRequest.DescribeCluster _ -> describeCluster();
+            case OperatorRequest.DescribeBroker _ -> describeBroker();
+            case OperatorRequest.Flush flush ->
+                services.refreshImage().thenCompose(image -> flushPartitions(image, flush));
+            case OperatorRequest.RecoverPartition recover -> recoverPartition(recover);
+        };
+    }
+
+    private CompletableFuture<ClusterDescription> describeCluster() {
+        return services.confirmImage().handle((_, failure) -> failure == null).thenCompose(confirmed -> {
+            MetadataImage image = services.getImage();
+            return services.getBroker()
+                    .worker()
+                    .submit(() -> ClusterDescriptions.describeImage(image, services.getBrokerId(), confirmed));
+        });
+    }
+
+    private CompletableFuture<BrokerDescription> describeBroker() {
+        BrokerServices broker = services.getBroker();
+        return services.getLogService().describeReplicas().thenCombine(broker.measureDiskSpace(), (replicas, space) -> {
+            SortedMap<String, Double> metrics = new TreeMap<>();
+            broker.environment()
+                    .metrics()
+                    .getMetrics()
+                    .forEach(
+                            metric -> metrics.put(metric.name(), metric.source().getAsDouble()));
+            return new BrokerDescription(
+                    services.getBrokerId(),
+                    space.totalBytes(),
+                    space.usableBytes(),
+                    broker.tieringStatus().get(),
+                    replicas,
+                    metrics);
+        });
+    }
+
+    private CompletableFuture<FlushResult> flushPartitions(MetadataImage image, OperatorRequest.Flush request) {
+        List<PartitionId> flushedPartitions = Collections.synchronizedList(new ArrayList<>());
+        List<FlushResult.Failure> failures = Collections.synchronizedList(new ArrayList<>());
+        ResponseCollector collector = new ResponseCollector();
+        for (Topic topic : request.topic() == null
+                ? image.topics().values()
+                : List.of(ImageQueries.requireTopic(image, request.topic()))) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                if (topic.partitions().get(index).state().leaderId() == services.getBrokerId()) {
+                    PartitionId partitionId = new PartitionId(topic.topicId(), index);
+                    collector.addOperation(
+                            () -> services.getLogService()
+                                    .flushPartition(
+                                            partitionId, request.stopWrites(), Math.max(0, request.timeoutMs())),
+                            _ -> flushedPartitions.add(partitionId),
+                            (code, message) -> failures.add(
+                                    new FlushResult.Failure(partitionId, topic.name(), Errors.forCode(code), message)));
+                }
+            }
+        }
+        return collector.completeWith(new FlushResult(flushedPartitions, failures));
+    }
+
+    private CompletableFuture<OffsetRange> recoverPartition(OperatorRequest.RecoverPartition request) {
+        if (request.topic() == null) {
+            throw new RequestException(Errors.INVALID_REQUEST, "RecoverPartition requires the field 'topic'");
+        }
+        return services.confirmImage()
+                .thenCompose(image -> services.callController(new ControllerRequest.RecoverPartition(
+                        ImageQueries.requirePartition(image, request.topic(), request.partitionIndex()))));
+    }
+}

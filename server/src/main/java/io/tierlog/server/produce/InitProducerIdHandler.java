@@ -1,0 +1,81 @@
+package io.tierlog.server.produce;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.UnsupportedFeatures;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out producer ids from blocks that the controller allocates. One block is requested ahead, so that producers can
+ * start while the controller is unavailable.
+ */
+public final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequest> {
+    private final ShardServices services;
+    private final ArrayDeque<CompletableFuture<InitProducerIdResponseData>> waiters = new ArrayDeque<>();
+    private long nextId;
+    private long endId;
+    private @Nullable ProducerIdBlock spareBlock;
+    private boolean allocating;
+
+    public InitProducerIdHandler(ShardServices services) {
+        this.services = services;
+    }
+
+    /** Requests a block unless a spare one exists. */
+    public void allocateSpareBlock() {
+        if (allocating || spareBlock != null) {
+            return;
+        }
+        allocating = true;
+        services.callController(new ControllerRequest.AllocateProducerIds()).whenComplete((block, _) -> {
+            allocating = false;
+            spareBlock = block;
+            if (block != null) {
+                answerWaiters();
+            } else {
+                while (!waiters.isEmpty()) {
+                    waiters.removeFirst()
+                            .completeExceptionally(new RequestException(
+                                    Errors.COORDINATOR_LOAD_IN_PROGRESS,
+                                    "The controller has not allocated producer ids"));
+                }
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<InitProducerIdResponseData> handleRequest(
+            RequestContext context, InitProducerIdRequest request) {
+        if (request.data().transactionalId() != null) {
+            throw UnsupportedFeatures.createTransactionRefusal();
+        }
+        CompletableFuture<InitProducerIdResponseData> response = new CompletableFuture<>();
+        waiters.addLast(response);
+        answerWaiters();
+        return response;
+    }
+
+    private void answerWaiters() {
+        while (!waiters.isEmpty()) {
+            if (nextId == endId) {
+                if (spareBlock == null) {
+                    break;
+                }
+                nextId = spareBlock.firstId();
+                endId = nextId + spareBlock.count();
+                spareBlock = null;
+            }
+            waiters.removeFirst().complete(new InitProducerIdResponseData().setProducerId(nextId++));
+        }
+        allocateSpareBlock();
+    }
+}

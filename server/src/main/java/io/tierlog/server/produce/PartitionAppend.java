@@ -1,0 +1,114 @@
+package io.tierlog.server.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.LogService;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.LeaderHint;
+import io.tierlog.storage.batch.RecordBatches;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a Produce request: where its records are in the frame, and the outcome of their append. */
+final class PartitionAppend implements LogService.AppendCallback {
+    private final ProduceCodec.TopicKey topic;
+    private final int index;
+    private final int recordsIndex;
+    private final int recordsBytes;
+
+    private @Nullable ProduceExchange exchange;
+    private @Nullable PartitionId partitionId;
+    private @Nullable RequestException failure;
+    private long baseOffset = -1;
+    private long logAppendTimeMs = -1;
+    private long logStartOffset = -1;
+
+    PartitionAppend(ProduceCodec.TopicKey topic, int index, int recordsIndex, int recordsBytes) {
+        this.topic = topic;
+        this.index = index;
+        this.recordsIndex = recordsIndex;
+        this.recordsBytes = recordsBytes;
+    }
+
+    /** Names the exchange that is told when this append has finished. */
+    void setExchange(ProduceExchange owner) {
+        exchange = owner;
+    }
+
+    /** Finds the partition, or throws {@link RequestException}. */
+    PartitionId resolvePartition(MetadataImage image) {
+        UUID topicId = topic.topicId();
+        Topic target = topicId != null
+                ? ImageQueries.requireTopic(image, topicId)
+                : ImageQueries.requireTopic(image, Objects.requireNonNull(topic.name()));
+        ImageQueries.requireUserTopic(target.name(), "write to");
+        partitionId = ImageQueries.requirePartition(target, index);
+        return partitionId;
+    }
+
+    /** Returns the partition that {@link #resolvePartition} has found, or null. */
+    @Nullable
+    PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    boolean hasZstdRecords(ByteBuf frame) {
+        return recordsBytes >= RecordBatches.HEADER_BYTES
+                && RecordBatches.getCodecId(frame, recordsIndex) == CompressionType.ZSTD.id;
+    }
+
+    ByteBuf retainRecords(ByteBuf frame) {
+        return frame.slice(recordsIndex, recordsBytes).retain();
+    }
+
+    @Override
+    public void onAppended(long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs) {
+        this.baseOffset = baseOffset;
+        this.logAppendTimeMs = logAppendTimeMs;
+        this.logStartOffset = logStartOffset;
+        Objects.requireNonNull(exchange).finishAppend(throttleTimeMs);
+    }
+
+    @Override
+    public void onFailed(RequestException failure) {
+        this.failure = failure;
+        Objects.requireNonNull(exchange).finishAppend(0);
+    }
+
+    @Nullable
+    LeaderHint findLeaderHint(MetadataImage image) {
+        return failure == null || partitionId == null
+                ? null
+                : LeaderHint.findHint(image, partitionId, failure.getError());
+    }
+
+    ProduceCodec.TopicKey getTopic() {
+        return topic;
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    @Nullable
+    RequestException getFailure() {
+        return failure;
+    }
+
+    long getBaseOffset() {
+        return baseOffset;
+    }
+
+    long getLogAppendTimeMs() {
+        return logAppendTimeMs;
+    }
+
+    long getLogStartOffset() {
+        return logStartOffset;
+    }
+}

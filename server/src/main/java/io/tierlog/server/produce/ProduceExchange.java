@@ -1,0 +1,161 @@
+package io.tierlog.server.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.UnsupportedFeatures;
+import io.tierlog.server.network.ClientConnection;
+import io.tierlog.server.network.Exchange;
+import io.tierlog.server.network.ResponseWriter;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One Produce request, from its frame to its response. Owned by the shard of its connection. */
+public final class ProduceExchange extends Exchange {
+    /** Older librdkafka releases disable compression unless version 0 is advertised, although they never send it. */
+    public static final short MIN_ADVERTISED_VERSION = 0;
+
+    public static final short MAX_VERSION = ProduceCodec.LAST_SUPPORTED_VERSION;
+
+    private static final short ACKS_ALL = -1;
+    private static final short ACKS_NONE = 0;
+    private static final short ACKS_LEADER = 1;
+
+    private final ShardServices services;
+    private final ProduceCodec.Header header;
+    private final List<PartitionAppend> appends;
+
+    /** Valid until the appends have started. */
+    private final ByteBuf frame;
+
+    private boolean appendsStarted;
+    private int pendingCount;
+    private int throttleTimeMs;
+
+    /** Parses {@code frame}, and throws if it is malformed. */
+    public ProduceExchange(ShardServices services, ClientConnection connection, ByteBuf frame) {
+        super(connection);
+        this.services = services;
+        this.frame = frame;
+        this.header = ProduceCodec.readHeader(frame);
+        this.appends = ProduceCodec.readPartitions(frame, header.version());
+    }
+
+    @Override
+    protected void start() {
+        if (resolvePartitions()) {
+            startAppends();
+            return;
+        }
+        // The topic may be newer than this broker's image. Later requests wait, which keeps the order of the batches.
+        frame.retain();
+        Consumer<Object> resume = _ -> {
+            startAppends();
+            frame.release();
+        };
+        services.getEventLoop().handleCompletion(services.refreshImage(), resume::accept, resume::accept);
+    }
+
+    @Override
+    protected boolean allowsPipelining() {
+        return appendsStarted;
+    }
+
+    @Override
+    protected void writeResponse(ResponseWriter writer) {
+        if (header.acks() != ACKS_NONE) {
+            ProduceCodec.writeResponse(writer, header, appends, throttleTimeMs, services.getImage());
+        } else if (appends.stream().anyMatch(append -> append.getFailure() != null)) {
+            // Without a response, only the disconnection makes the producer refresh its metadata.
+            getConnection().close();
+        }
+        if (throttleTimeMs > 0) {
+            getConnection().throttleRequests(throttleTimeMs);
+        }
+    }
+
+    void finishAppend(int appendThrottleTimeMs) {
+        throttleTimeMs = Math.max(throttleTimeMs, appendThrottleTimeMs);
+        if (--pendingCount == 0) {
+            markComplete();
+        }
+    }
+
+    /** Returns whether the current image has every partition. */
+    private boolean resolvePartitions() {
+        try {
+            for (PartitionAppend append : appends) {
+                append.resolvePartition(services.getImage());
+            }
+            return true;
+        } catch (RequestException e) {
+            return false;
+        }
+    }
+
+    private void startAppends() {
+        appendsStarted = true;
+        // The extra count keeps the request incomplete while appends finish within their calls.
+        pendingCount = appends.size() + 1;
+        int shardCount = services.getBroker().config().shardCount();
+        int commonShardIndex = ClientConnection.NO_SHARD;
+        for (int position = 0; position < appends.size(); position++) {
+            PartitionId partitionId = startAppend(appends.get(position));
+            int shardIndex = partitionId == null ? ClientConnection.NO_SHARD : partitionId.getShardIndex(shardCount);
+            commonShardIndex = position == 0 || shardIndex == commonShardIndex ? shardIndex : ClientConnection.NO_SHARD;
+        }
+        getConnection().recordWriteTarget(commonShardIndex, header.acks() != ACKS_NONE);
+        finishAppend(0);
+    }
+
+    /** Returns the partition, or null if the append was refused here. */
+    private @Nullable PartitionId startAppend(PartitionAppend append) {
+        append.setExchange(this);
+        PartitionId partitionId = append.getPartitionId();
+        try {
+            validateRequest(append);
+            partitionId = partitionId != null ? partitionId : append.resolvePartition(services.getImage());
+        } catch (RequestException e) {
+            append.onFailed(e);
+            return null;
+        }
+        try {
+            services.getLogService()
+                    .appendBatch(
+                            partitionId,
+                            LogPosition.NO_EPOCH,
+                            append.retainRecords(frame),
+                            header.acks() == ACKS_ALL,
+                            header.timeoutMs(),
+                            append);
+        } catch (RuntimeException | Error e) {
+            // The log may be half changed, and Netty would only log an exception in a channel handler.
+            services.getBroker().environment().fatalErrorHandler().accept(e);
+        }
+        return partitionId;
+    }
+
+    private void validateRequest(PartitionAppend append) {
+        if (header.version() < ProduceCodec.FIRST_SUPPORTED_VERSION) {
+            throw new RequestException(
+                    Errors.UNSUPPORTED_VERSION,
+                    "Produce version=%d carries an obsolete record format".formatted(header.version()));
+        }
+        if (header.acks() < ACKS_ALL || header.acks() > ACKS_LEADER) {
+            throw new RequestException(
+                    Errors.INVALID_REQUIRED_ACKS, "acks=%d is not -1, 0 or 1".formatted(header.acks()));
+        }
+        if (header.transactional()) {
+            throw UnsupportedFeatures.createTransactionRefusal();
+        }
+        if (header.version() < ProduceCodec.FIRST_ZSTD_VERSION && append.hasZstdRecords(frame)) {
+            throw new RequestException(
+                    Errors.UNSUPPORTED_COMPRESSION_TYPE,
+                    "Produce version=%d does not allow zstd".formatted(header.version()));
+        }
+    }
+}

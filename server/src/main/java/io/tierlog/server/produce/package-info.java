@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.produce;
+
+import org.jspecify.annotations.NullMarked;
