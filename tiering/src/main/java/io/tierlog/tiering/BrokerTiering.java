@@ -5,23 +5,60 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.storage.LocalStorage;
+import io.tierlog.tiering.format.BlockCodec;
+import io.tierlog.tiering.pressure.DiskMonitor;
+import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.resource.StoreHealth;
+import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.tiering.upload.UploadResources;
 
 /** The tiering of one broker: the workers, budgets and caches that its shards share. Thread-safe. */
-@SuppressWarnings({"UnusedVariable", "DoNotCallSuggester"})
 public final class BrokerTiering {
+    private final TieringContext context;
+    private final LocalStorage storage;
+    private final DiskMonitor diskMonitor;
+    private final UploadResources uploadResources;
+    private final ColdReads coldReads;
+
     public BrokerTiering(
             NodeEnvironment environment,
             TieringConfig config,
             ObjectStore store,
             ControllerClient controller,
-            LocalStorage storage) {}
+            LocalStorage storage) {
+        EventLoop loop = environment.threads().createEventLoop("tiering");
+        this.context = new TieringContext(
+                environment,
+                config,
+                store,
+                controller,
+                new BlockCodec(environment.allocator()),
+                new StoreHealth(environment.clock(), environment.metrics()));
+        this.storage = storage;
+        this.diskMonitor = new DiskMonitor(environment, config, storage, loop);
+        this.uploadResources = new UploadResources(context, diskMonitor::areUploadsUrgent);
+        this.coldReads = new ColdReads(context, loop, diskMonitor::areUploadsUrgent);
+    }
 
     /** Returns the tiering of the shard that runs on {@code loop}. */
     public ShardTiering createShardTiering(EventLoop loop) {
-        throw new UnsupportedOperationException("createShardTiering is not implemented");
+        TieringShard shard = new TieringShard(context, diskMonitor, uploadResources, coldReads, loop);
+        coldReads.addShardLoop(loop);
+        diskMonitor.addPressureListener(() -> loop.execute(shard::evaluateAllReplicas));
+        return shard;
     }
 
     public TieringStatus getStatus() {
-        throw new UnsupportedOperationException("getStatus is not implemented");
+        StoreHealth.Failure failure = context.health().getLastFailure();
+        return new TieringStatus(
+                diskMonitor.getBacklogBytes(),
+                storage.getLogBytes(),
+                diskMonitor.getCapacityBytes(),
+                diskMonitor.getPressure(),
+                diskMonitor.estimateTimeUntilFullMs(),
+                failure == null ? null : failure.message(),
+                failure == null ? -1 : failure.wallClockMs(),
+                failure != null && failure.current(),
+                context.health().getDamagedObjects());
     }
 }

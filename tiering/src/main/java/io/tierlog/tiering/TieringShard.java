@@ -1,0 +1,186 @@
+package io.tierlog.tiering;
+
+import io.tierlog.common.Metrics;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.tiering.pressure.DiskMonitor;
+import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.tiering.retention.LocalEviction;
+import io.tierlog.tiering.upload.UploadResources;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Decides when the replicas of one shard re-examine their state: after a change, or at a deadline in cluster time. An idle
+ * replica costs nothing. Owned by the shard's event loop.
+ */
+final class TieringShard implements ShardTiering {
+    /** How long changes of the logs are collected, which keeps tiering off the hot path. */
+    private static final Duration LOG_CHANGE_DELAY = Duration.ofMillis(20);
+
+    private record Deadline(long clusterTimeMs, PartitionId partitionId) {}
+
+    final TieringContext context;
+    final DiskMonitor diskMonitor;
+    final UploadResources uploadResources;
+    final ColdReads coldReads;
+    final EventLoop loop;
+    final LongAdder evictedBytes;
+    final LongAdder throttledWriteCount;
+    final LongAdder refusedWriteCount;
+
+    private final LongAdder earlyEvictedBytes;
+    private final Set<TieredReplica> replicas = new LinkedHashSet<>();
+    private final TreeMap<Deadline, TieredReplica> replicasByDeadline =
+            new TreeMap<>(Comparator.comparingLong(Deadline::clusterTimeMs).thenComparing(Deadline::partitionId));
+    private final Map<PartitionId, Deadline> deadlines = new HashMap<>();
+    private final Set<TieredReplica> changedReplicas = new LinkedHashSet<>();
+    private MetadataImage image = MetadataImage.EMPTY;
+    private boolean evaluationQueued;
+    private boolean evaluationScheduled;
+
+    TieringShard(
+            TieringContext context,
+            DiskMonitor diskMonitor,
+            UploadResources uploadResources,
+            ColdReads coldReads,
+            EventLoop loop) {
+        this.context = context;
+        this.diskMonitor = diskMonitor;
+        this.uploadResources = uploadResources;
+        this.coldReads = coldReads;
+        this.loop = loop;
+        Metrics metrics = context.environment().metrics();
+        this.evictedBytes = metrics.createCounter(
+                "tiering_evicted_bytes_total", "Bytes of local segments deleted after their upload.");
+        this.earlyEvictedBytes = metrics.createCounter(
+                "tiering_early_evicted_bytes_total",
+                "Bytes evicted before the end of local retention, for lack of space.");
+        this.throttledWriteCount =
+                metrics.createCounter("tiering_throttled_writes_total", "Writes delayed by disk pressure.");
+        this.refusedWriteCount =
+                metrics.createCounter("tiering_refused_writes_total", "Writes refused by disk pressure.");
+    }
+
+    @Override
+    public TieredLog openTieredLog(ReplicaLog log) {
+        TieredReplica replica = new TieredReplica(this, log);
+        replicas.add(replica);
+        return replica;
+    }
+
+    @Override
+    public void updateImage(MetadataImage newImage) {
+        image = newImage;
+        while (!replicasByDeadline.isEmpty()
+                && replicasByDeadline.firstKey().clusterTimeMs() <= image.clusterTimeMs()) {
+            Map.Entry<Deadline, TieredReplica> entry = replicasByDeadline.pollFirstEntry();
+            deadlines.remove(entry.getKey().partitionId());
+            evaluateSoon(entry.getValue());
+        }
+    }
+
+    @Override
+    public float getDiskPressure() {
+        return diskMonitor.getPressure();
+    }
+
+    MetadataImage getImage() {
+        return image;
+    }
+
+    /** Evaluates {@code replica} at the end of this loop iteration. */
+    void evaluateSoon(TieredReplica replica) {
+        changedReplicas.add(replica);
+        if (!evaluationQueued) {
+            evaluationQueued = true;
+            loop.execute(() -> {
+                evaluationQueued = false;
+                evaluateChangedReplicas();
+            });
+        }
+    }
+
+    /** Evaluates {@code replica} within {@link #LOG_CHANGE_DELAY}. */
+    void evaluateAfterLogChange(TieredReplica replica) {
+        changedReplicas.add(replica);
+        if (!evaluationScheduled) {
+            evaluationScheduled = true;
+            loop.schedule(LOG_CHANGE_DELAY, () -> {
+                evaluationScheduled = false;
+                evaluateChangedReplicas();
+            });
+        }
+    }
+
+    void evaluateAllReplicas() {
+        changedReplicas.addAll(replicas);
+        evaluateChangedReplicas();
+    }
+
+    /** Replaces the deadline of {@code replica}; {@link Long#MAX_VALUE} is none. */
+    void setDeadline(TieredReplica replica, long clusterTimeMs) {
+        PartitionId partitionId = replica.getPartitionId();
+        Deadline previous = deadlines.get(partitionId);
+        if (previous != null) {
+            if (previous.clusterTimeMs() == clusterTimeMs) {
+                return;
+            }
+            deadlines.remove(partitionId);
+            replicasByDeadline.remove(previous);
+        }
+        if (clusterTimeMs != Long.MAX_VALUE) {
+            Deadline deadline = new Deadline(clusterTimeMs, partitionId);
+            deadlines.put(partitionId, deadline);
+            replicasByDeadline.put(deadline, replica);
+        }
+    }
+
+    void removeReplica(TieredReplica replica) {
+        setDeadline(replica, Long.MAX_VALUE);
+        replicas.remove(replica);
+        changedReplicas.remove(replica);
+    }
+
+    private void evaluateChangedReplicas() {
+        List<TieredReplica> evaluatedReplicas = List.copyOf(changedReplicas);
+        changedReplicas.clear();
+        evaluatedReplicas.forEach(TieredReplica::evaluateState);
+        evictEarly();
+        diskMonitor.updatePressure();
+    }
+
+    /** Evicts the segments that were uploaded first until the local bytes are within their limit. */
+    private void evictEarly() {
+        long excessBytes = diskMonitor.computeExcessBytes();
+        if (excessBytes <= 0) {
+            return;
+        }
+        PriorityQueue<LocalEviction> candidates =
+                new PriorityQueue<>(Comparator.comparingLong(LocalEviction::getOldestCommitTimeMs));
+        replicas.stream()
+                .map(TieredReplica::getEviction)
+                .filter(eviction -> eviction.getOldestCommitTimeMs() != Long.MAX_VALUE)
+                .forEach(candidates::add);
+        while (excessBytes > 0 && !candidates.isEmpty()) {
+            LocalEviction eviction = candidates.remove();
+            long freedBytes = eviction.evictOldestSegment();
+            earlyEvictedBytes.add(freedBytes);
+            excessBytes -= freedBytes;
+            if (freedBytes > 0 && eviction.getOldestCommitTimeMs() != Long.MAX_VALUE) {
+                candidates.add(eviction);
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.tierlog.tiering.format;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.RemoteSegment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The index and the identity of a segment object. The object is its chunks, the producer snapshot, and this footer,
+ * whose last four bytes are its own size, so that it can be found without the metadata log.
+ *
+ * @param checksum the segment checksum of the batches
+ */
+public record SegmentFooter(
+        Identity identity, int dataEpoch, long checksum, List<Chunk> chunks, StoredBlock producerSnapshot) {
+    /** The size of the field at the end of an object that holds the footer's size. */
+    public static final int TRAILER_BYTES = Integer.BYTES;
+
+    /** The limit of the size of a footer, and of a block. */
+    public static final int MAX_BLOCK_BYTES = 256 << 20;
+
+    private static final BlobFormat FORMAT = new BlobFormat("Segment footer", 0x544c5346, 1);
+    private static final int BLOCK_ENTRY_BYTES = 13;
+    private static final int CHUNK_ENTRY_BYTES = 2 * Long.BYTES + BLOCK_ENTRY_BYTES;
+    private static final int HEADER_BYTES = 80 + BLOCK_ENTRY_BYTES;
+
+    /** The fields that determine the key of a segment object. */
+    public record Identity(
+            UUID clusterId, PartitionId partitionId, UUID segmentId, int uploaderEpoch, long startOffset) {
+        public String formatKey() {
+            return ObjectKeys.formatKey(
+                    clusterId,
+                    partitionId,
+                    new OpenUpload(OpenUpload.Kind.SEGMENT, segmentId, uploaderEpoch, startOffset));
+        }
+    }
+
+    /** Returns the size of a footer with {@code chunkCount} chunks. */
+    static long computeSizeBytes(long chunkCount) {
+        return BlobFormat.OVERHEAD_BYTES + HEADER_BYTES + chunkCount * CHUNK_ENTRY_BYTES + TRAILER_BYTES;
+    }
+
+    /** Returns the metadata entry that commits this object. */
+    public RemoteSegment createEntry(long commitTimeMs) {
+        Chunk lastChunk = chunks.getLast();
+        int footerSizeBytes = Math.toIntExact(computeSizeBytes(chunks.size()));
+        return new RemoteSegment(
+                identity.segmentId(),
+                identity.uploaderEpoch(),
+                identity.startOffset(),
+                lastChunk.endOffset(),
+                dataEpoch,
+                lastChunk.batchPosition() + lastChunk.block().sizeBytes(),
+                chunks.stream().mapToLong(Chunk::maxTimestamp).max().orElseThrow(),
+                checksum,
+                producerSnapshot.getEndPosition() + footerSizeBytes,
+                footerSizeBytes,
+                commitTimeMs);
+    }
+
+    /** Returns the index of the first chunk that ends above {@code offset}, or the chunk count. */
+    public int findChunkIndex(long offset) {
+        return SortedLists.findFirstAbove(chunks, Chunk::endOffset, offset);
+    }
+
+    byte[] encodeFooter() {
+        ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + chunks.size() * CHUNK_ENTRY_BYTES);
+        Fields.writeId(payload, identity.clusterId());
+        Fields.writeId(payload, identity.partitionId().topicId())
+                .putInt(identity.partitionId().index());
+        Fields.writeId(payload, identity.segmentId())
+                .putInt(identity.uploaderEpoch())
+                .putLong(identity.startOffset())
+                .putInt(dataEpoch)
+                .putLong(checksum)
+                .putInt(chunks.size());
+        for (Chunk chunk : chunks) {
+            writeBlock(payload.putLong(chunk.endOffset()).putLong(chunk.maxTimestamp()), chunk.block());
+        }
+        writeBlock(payload, producerSnapshot);
+        byte[] envelope = FORMAT.encode(payload.array());
+        int sizeBytes = envelope.length + TRAILER_BYTES;
+        return ByteBuffer.allocate(sizeBytes).put(envelope).putInt(sizeBytes).array();
+    }
+
+    /** Decodes the footer of the object {@code key}, and verifies that it describes the committed {@code entry}. */
+    public static SegmentFooter decodeCommittedFooter(byte[] encoded, String key, RemoteSegment entry)
+            throws IOException {
+        SegmentFooter footer = decodeFooter(encoded, key);
+        Fields.checkEqual(key, "entry", footer.createEntry(entry.commitTimeMs()), entry);
+        return footer;
+    }
+
+    /** Decodes the last bytes of the object {@code key}, and verifies that they belong to that key. */
+    public static SegmentFooter decodeFooter(byte[] encoded, String key) throws IOException {
+        int envelopeBytes = Math.max(0, encoded.length - TRAILER_BYTES);
+        ByteBuffer payload = ByteBuffer.wrap(
+                FORMAT.decode(Arrays.copyOf(encoded, envelopeBytes), key).payload());
+        Fields.checkEqual(key, "footerSizeBytes", ByteBuffer.wrap(encoded).getInt(envelopeBytes), encoded.length);
+        if (payload.remaining() < HEADER_BYTES + CHUNK_ENTRY_BYTES) {
+            throw new CorruptDataException(
+                    "The footer of key=%s has no chunk: sizeBytes=%d".formatted(key, encoded.length));
+        }
+        Identity identity = new Identity(
+                Fields.readId(payload),
+                new PartitionId(Fields.readId(payload), payload.getInt()),
+                Fields.readId(payload),
+                payload.getInt(),
+                payload.getLong());
+        Fields.checkEqual(key, "identity", identity.formatKey(), key);
+        int dataEpoch = payload.getInt();
+        long checksum = payload.getLong();
+        int chunkCount = payload.getInt();
+        Fields.checkEqual(key, "footerSizeBytes", (long) encoded.length, computeSizeBytes(chunkCount));
+        List<Chunk> chunks = readChunks(payload, chunkCount, identity.startOffset(), key);
+        StoredBlock producerSnapshot =
+                readBlock(payload, chunks.getLast().block().getEndPosition(), key);
+        return new SegmentFooter(identity, dataEpoch, checksum, chunks, producerSnapshot);
+    }
+
+    private static List<Chunk> readChunks(ByteBuffer payload, int chunkCount, long firstOffset, String key)
+            throws CorruptDataException {
+        List<Chunk> chunks = new ArrayList<>(chunkCount);
+        long startOffset = firstOffset;
+        long position = 0;
+        long batchPosition = 0;
+        for (int index = 0; index < chunkCount; index++) {
+            Chunk chunk = new Chunk(
+                    startOffset,
+                    payload.getLong(),
+                    payload.getLong(),
+                    batchPosition,
+                    readBlock(payload, position, key));
+            if (chunk.endOffset() <= startOffset || chunk.block().sizeBytes() == 0) {
+                throw new CorruptDataException("The footer of key=%s has an empty chunk: %s".formatted(key, chunk));
+            }
+            chunks.add(chunk);
+            startOffset = chunk.endOffset();
+            position = chunk.block().getEndPosition();
+            batchPosition += chunk.block().sizeBytes();
+        }
+        return List.copyOf(chunks);
+    }
+
+    private static void writeBlock(ByteBuffer payload, StoredBlock block) {
+        payload.putInt(block.storedBytes())
+                .putInt(block.sizeBytes())
+                .put((byte) block.codec().ordinal())
+                .putInt(block.checksum());
+    }
+
+    private static StoredBlock readBlock(ByteBuffer payload, long position, String key) throws CorruptDataException {
+        int storedBytes = payload.getInt();
+        int sizeBytes = payload.getInt();
+        int codecId = Byte.toUnsignedInt(payload.get());
+        StoredBlock.Codec[] codecs = StoredBlock.Codec.values();
+        if (storedBytes < 0 || storedBytes > sizeBytes || sizeBytes > MAX_BLOCK_BYTES || codecId >= codecs.length) {
+            throw new CorruptDataException(
+                    "The block at position=%d of key=%s has storedBytes=%d, sizeBytes=%d, codec=%d"
+                            .formatted(position, key, storedBytes, sizeBytes, codecId));
+        }
+        return new StoredBlock(position, storedBytes, sizeBytes, codecs[codecId], payload.getInt());
+    }
+}

@@ -1,0 +1,188 @@
+package io.tierlog.tiering.pressure;
+
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
+import io.tierlog.storage.LocalStorage;
+import io.tierlog.tiering.TieringConfig;
+import io.tierlog.tiering.resource.DecayingRate;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The capacity of one broker's data directory and the backlog's share of it. Thread-safe. The steps against pressure
+ * begin at {@link #URGENT_PRESSURE}, {@link #computeExcessBytes}, {@link #THROTTLE_PRESSURE} and 1, in that order.
+ */
+public final class DiskMonitor {
+    /** From here on, uploads get priority and leaders close their open segments early. */
+    public static final float URGENT_PRESSURE = 0.25f;
+
+    /** From here on, producers are throttled. */
+    public static final float THROTTLE_PRESSURE = 0.6f;
+
+    private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final long MAX_RESERVE_BYTES = 1L << 30;
+
+    /** The part of the capacity above which uploaded segments are evicted early. */
+    private static final double EVICTION_FRACTION = 0.8;
+
+    /** The part of the capacity that the backlog may take. The rest absorbs writes in flight and the offsets topic. */
+    private static final double BACKLOG_FRACTION = 0.9;
+
+    /** The part of the capacity at which writes are refused even if the data is uploaded but cannot be evicted. */
+    private static final double FULL_FRACTION = 0.97;
+
+    private final NodeEnvironment environment;
+    private final TieringConfig config;
+    private final LocalStorage storage;
+    private final EventLoop loop;
+    private final Worker worker;
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private final AtomicInteger backloggedReplicaCount = new AtomicInteger();
+    private final List<Runnable> pressureListeners = new CopyOnWriteArrayList<>();
+    private volatile long capacityBytes;
+    private volatile float pressure;
+    private volatile DecayingRate backlogGrowth;
+
+    /** Owned by {@code loop}. */
+    private long polledBacklogBytes = -1;
+
+    private boolean refusalLogged;
+
+    /** Starts to poll the file system from {@code loop}. */
+    public DiskMonitor(NodeEnvironment environment, TieringConfig config, LocalStorage storage, EventLoop loop) {
+        this.environment = environment;
+        this.config = config;
+        this.storage = storage;
+        this.loop = loop;
+        this.worker = environment.threads().createWorker("disk-monitor", 1, Threads.Priority.LIVE);
+        this.capacityBytes = computeConfiguredCapacityBytes();
+        this.backlogGrowth = new DecayingRate(0, environment.clock().getMonotonicNanos());
+        Metrics metrics = environment.metrics();
+        metrics.registerGauge(
+                "tiering_backlog_bytes", "Local batch bytes that are not yet uploaded.", backlogBytes::get);
+        metrics.registerGauge("tiering_local_bytes", "All local batch bytes.", storage::getLogBytes);
+        metrics.registerGauge("tiering_capacity_bytes", "The room for local batches.", this::getCapacityBytes);
+        metrics.registerGauge(
+                "tiering_disk_pressure",
+                "The backlog's share of its room; at 1, writes are refused.",
+                this::getPressure);
+        loop.execute(this::pollFileSystem);
+    }
+
+    /** Runs {@code listener}, on any thread, after each poll that finds pressure or too many local bytes. */
+    public void addPressureListener(Runnable listener) {
+        pressureListeners.add(listener);
+    }
+
+    /** Records the change of one replica's backlog. */
+    public void changeBacklog(long previousBytes, long currentBytes) {
+        if (currentBytes != previousBytes) {
+            backlogBytes.addAndGet(currentBytes - previousBytes);
+            backloggedReplicaCount.addAndGet(Long.signum(currentBytes) - Long.signum(previousBytes));
+        }
+    }
+
+    /** Recomputes {@link #getPressure} after backlogs have changed or segments have been evicted. */
+    public synchronized void updatePressure() {
+        float backlogShare = (float) (backlogBytes.get() / (capacityBytes * BACKLOG_FRACTION));
+        pressure = storage.getLogBytes() >= capacityBytes * FULL_FRACTION ? Math.max(1, backlogShare) : backlogShare;
+    }
+
+    public float getPressure() {
+        return pressure;
+    }
+
+    public boolean areUploadsUrgent() {
+        return pressure >= URGENT_PRESSURE;
+    }
+
+    public long getBacklogBytes() {
+        return backlogBytes.get();
+    }
+
+    /** Returns the mean backlog of the replicas that have one. */
+    public long computeMeanBacklogBytes() {
+        return backlogBytes.get() / Math.max(1, backloggedReplicaCount.get());
+    }
+
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    /** Returns how many bytes of uploaded segments should be evicted early; 0 or less for none. */
+    public long computeExcessBytes() {
+        return storage.getLogBytes() - (long) (capacityBytes * EVICTION_FRACTION);
+    }
+
+    /** See {@link TieringStatus#timeUntilFullMs}. */
+    public long estimateTimeUntilFullMs() {
+        if (pressure >= 1) {
+            return 0;
+        }
+        double bytesPerSecond = backlogGrowth.bytesPerSecond();
+        double remainingBytes = Math.max(0, capacityBytes * BACKLOG_FRACTION - backlogBytes.get());
+        return bytesPerSecond < 1 ? -1 : (long) (remainingBytes / bytesPerSecond * 1000);
+    }
+
+    /** The WAL and the checkpoints count against the configured capacity, but never take more than half of it. */
+    private long computeConfiguredCapacityBytes() {
+        long configuredBytes = config.localCapacityBytes().orElse(Long.MAX_VALUE);
+        return Math.max(1, Math.max(configuredBytes / 2, configuredBytes - storage.getOverheadBytes()));
+    }
+
+    private void pollFileSystem() {
+        loop.handleCompletion(worker.submit(this::measureCapacityBytes), this::finishPoll, error -> {
+            LOG.warn("Cannot measure the free space of directory={}: {}", config.dataDirectory(), error.toString());
+            finishPoll(capacityBytes);
+        });
+    }
+
+    private long measureCapacityBytes() throws IOException {
+        Disk disk = environment.disk();
+        long reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes(config.dataDirectory()) / 20);
+        long availableBytes = storage.getLogBytes() + disk.getUsableBytes(config.dataDirectory()) - reserveBytes;
+        return Math.clamp(availableBytes, 1, computeConfiguredCapacityBytes());
+    }
+
+    private void finishPoll(long measuredCapacityBytes) {
+        capacityBytes = measuredCapacityBytes;
+        updatePressure();
+        long currentBacklogBytes = backlogBytes.get();
+        long growthBytes = polledBacklogBytes < 0 ? 0 : currentBacklogBytes - polledBacklogBytes;
+        backlogGrowth = backlogGrowth.addBytes(growthBytes, environment.clock().getMonotonicNanos());
+        polledBacklogBytes = currentBacklogBytes;
+        logRefusal();
+        if (areUploadsUrgent() || computeExcessBytes() > 0) {
+            pressureListeners.forEach(Runnable::run);
+        }
+        loop.schedule(POLL_INTERVAL, this::pollFileSystem);
+    }
+
+    private void logRefusal() {
+        if (pressure >= 1 && !refusalLogged) {
+            refusalLogged = true;
+            LOG.warn(
+                    "Writes are refused until uploads free space: backlogBytes={}, localBytes={}, capacityBytes={}",
+                    backlogBytes.get(),
+                    storage.getLogBytes(),
+                    capacityBytes);
+        } else if (pressure < THROTTLE_PRESSURE && refusalLogged) {
+            refusalLogged = false;
+            LOG.info(
+                    "Writes are no longer throttled: backlogBytes={}, capacityBytes={}",
+                    backlogBytes.get(),
+                    capacityBytes);
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.pressure;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,126 @@
+package io.tierlog.tiering.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
+import io.tierlog.tiering.resource.FairBudget;
+import io.tierlog.tiering.resource.TieringContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Runs the blocking and the CPU-bound steps of cold reads on {@link Threads.Priority#COLD} threads, fairly among clients,
+ * and limits the bytes that they deliver. Owned by the tiering event loop, on which its futures complete.
+ *
+ * <p>Thread priority does not cover the store client, the disk or the sockets. So the delivery rate also adapts to the
+ * queueing delay of the shards' event loops: it falls while they are late, down to a floor that keeps replays going.
+ */
+final class ColdExecutor {
+    private static final double MIN_BYTES_PER_SECOND = 128e6;
+    private static final double MAX_BYTES_PER_SECOND = 16e9;
+    private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long MAX_SHARD_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
+
+    private final TieringContext context;
+    private final EventLoop loop;
+    private final BooleanSupplier areUploadsUrgent;
+    private final Worker worker;
+    private final FairBudget budget;
+    private final List<EventLoop> shardLoops = new ArrayList<>();
+    private volatile double bytesPerSecond = MAX_BYTES_PER_SECOND;
+    private long deliveredUntilNanos;
+    private long nextProbeNanos;
+    private int pendingProbeCount;
+    private boolean shardWasLate;
+
+    ColdExecutor(TieringContext context, EventLoop loop, BooleanSupplier areUploadsUrgent) {
+        this.context = context;
+        this.loop = loop;
+        this.areUploadsUrgent = areUploadsUrgent;
+        Threads threads = context.environment().threads();
+        int threadCount = Math.clamp(threads.getProcessorCount(), 2, 8);
+        this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
+        long capacityBytes = (long) threadCount * context.config().maxRangeBytes();
+        this.budget = new FairBudget(capacityBytes, capacityBytes);
+        this.deliveredUntilNanos = context.getMonotonicNanos();
+        this.nextProbeNanos = deliveredUntilNanos;
+        Metrics metrics = context.environment().metrics();
+        metrics.registerGauge(
+                "tiering_cold_tasks_waiting", "Steps of cold reads that wait for a thread.", budget::getWaitingCount);
+        metrics.registerGauge(
+                "tiering_cold_limit_bytes_per_second", "The adaptive limit of cold reads.", () -> bytesPerSecond);
+    }
+
+    void addShardLoop(EventLoop shardLoop) {
+        shardLoops.add(shardLoop);
+    }
+
+    /** Runs a task that processes about {@code sizeBytes}. */
+    <T> CompletableFuture<T> runTask(String clientKey, long sizeBytes, Callable<T> task) {
+        return runTask(clientKey, sizeBytes, task, _ -> 0);
+    }
+
+    /** Runs a task whose batches count against the delivery rate. */
+    CompletableFuture<ByteBuf> runDelivery(String clientKey, long sizeBytes, Callable<ByteBuf> task) {
+        return runTask(clientKey, sizeBytes, task, ByteBuf::readableBytes);
+    }
+
+    private <T> CompletableFuture<T> runTask(
+            String clientKey, long sizeBytes, Callable<T> task, ToLongFunction<T> getDeliveredBytes) {
+        int maxRangeBytes = context.config().maxRangeBytes();
+        CompletableFuture<T> result = new CompletableFuture<>();
+        budget.acquirePermit(clientKey, Math.clamp(sizeBytes, maxRangeBytes / 8 + 1, maxRangeBytes))
+                .thenAccept(permit -> loop.handleCompletion(
+                        worker.submit(task),
+                        value -> {
+                            releaseAfterDelivery(permit, getDeliveredBytes.applyAsLong(value));
+                            result.complete(value);
+                        },
+                        error -> {
+                            permit.release();
+                            result.completeExceptionally(error);
+                        }));
+        return result;
+    }
+
+    /** Holds the permit until the delivery is paid for, so that the waiting happens in the fair queue. */
+    private void releaseAfterDelivery(FairBudget.Permit permit, long deliveredBytes) {
+        long nowNanos = context.getMonotonicNanos();
+        probeShards(nowNanos);
+        long debtNanos = Math.max(0, deliveredUntilNanos - nowNanos) + (long) (deliveredBytes * 1e9 / bytesPerSecond);
+        deliveredUntilNanos = nowNanos + debtNanos;
+        if (deliveredBytes > 0 && debtNanos > BURST_NANOS) {
+            loop.schedule(debtNanos - BURST_NANOS, permit::release);
+        } else {
+            permit.release();
+        }
+    }
+
+    private void probeShards(long nowNanos) {
+        if (pendingProbeCount > 0 || nowNanos - nextProbeNanos < 0) {
+            return;
+        }
+        double factor = shardWasLate || areUploadsUrgent.getAsBoolean() ? 0.7 : 1.05;
+        bytesPerSecond = Math.clamp(bytesPerSecond * factor, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+        shardWasLate = false;
+        nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        pendingProbeCount = shardLoops.size();
+        for (EventLoop shardLoop : shardLoops) {
+            shardLoop.execute(() -> {
+                boolean late = context.getMonotonicNanos() - nowNanos > MAX_SHARD_DELAY_NANOS;
+                loop.execute(() -> {
+                    pendingProbeCount--;
+                    shardWasLate = shardWasLate || late;
+                });
+            });
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.tierlog.tiering.read;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.tiering.format.StoredBlock;
+import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.resource.RemoteChain;
+import io.tierlog.tiering.resource.TieringContext;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * The cold reads of one broker. Thread-safe: the caches and budgets are owned by the tiering event loop, and futures
+ * complete on any thread. Each call is one attempt.
+ */
+public final class ColdReads {
+    /** The client key of the broker's own reads of pages and producer snapshots. */
+    private static final String INTERNAL_CLIENT_KEY = "tiering";
+
+    private final TieringContext context;
+    private final EventLoop loop;
+    private final ColdExecutor executor;
+    private final Downloader downloader;
+    private final RemoteCatalog catalog;
+    private final ChunkLoader loader;
+    private final RemoteReader reader;
+    private final LongAdder localReadBytes;
+
+    /** Creates the service; while {@code areUploadsUrgent} holds, cold reads get only their minimum rate. */
+    public ColdReads(TieringContext context, EventLoop loop, BooleanSupplier areUploadsUrgent) {
+        this.context = context;
+        this.loop = loop;
+        this.executor = new ColdExecutor(context, loop, areUploadsUrgent);
+        this.downloader = new Downloader(context, loop, executor);
+        this.catalog = new RemoteCatalog(downloader, context.config().indexCacheBytes());
+        this.loader = new ChunkLoader(context, loop, downloader);
+        this.reader = new RemoteReader(context, loop, executor, catalog, loader);
+        this.localReadBytes = context.environment()
+                .metrics()
+                .createCounter("tiering_local_read_bytes_total", "Batch bytes served from local segment files.");
+    }
+
+    /** Registers a shard, to whose live traffic cold reads yield. */
+    public void addShardLoop(EventLoop shardLoop) {
+        loop.execute(() -> executor.addShardLoop(shardLoop));
+    }
+
+    public CompletableFuture<List<RemoteSegment>> loadPage(RemoteChain chain, PageReference page) {
+        return Futures.startOn(loop, () -> catalog.loadPage(chain, page, INTERNAL_CLIENT_KEY));
+    }
+
+    CompletableFuture<ByteBuf> readRemoteBatches(RemoteRead read) {
+        return reader.readBatches(read);
+    }
+
+    CompletableFuture<ByteBuf> readLocalBatches(String clientKey, int maxBytes, Callable<ByteBuf> read) {
+        return Futures.startOn(loop, () -> executor.runDelivery(clientKey, maxBytes, read))
+                .thenApply(batches -> {
+                    localReadBytes.add(batches.readableBytes());
+                    return batches;
+                });
+    }
+
+    <T> CompletableFuture<T> searchLocalSegment(Callable<T> search) {
+        return Futures.startOn(
+                loop,
+                () -> executor.runTask(
+                        RemoteTimestampSearch.CLIENT_KEY, context.config().maxRangeBytes(), search));
+    }
+
+    <T> CompletableFuture<T> searchRemoteChain(
+            RemoteChain chain,
+            OffsetRange range,
+            BooleanSupplier isAbandoned,
+            Function<RemoteTimestampSearch, CompletableFuture<T>> search) {
+        return reader.admitRead(
+                RemoteTimestampSearch.CLIENT_KEY,
+                context.config().chunkBytes(),
+                isAbandoned,
+                () -> search.apply(new RemoteTimestampSearch(executor, catalog, loader, chain, range)));
+    }
+
+    /** Returns the producer state at the end of the segment that contains {@code offset}. */
+    CompletableFuture<byte[]> readProducerSnapshot(RemoteChain chain, long offset) {
+        return Futures.startOn(
+                loop,
+                () -> catalog.findFooter(chain, offset, INTERNAL_CLIENT_KEY).thenCompose(this::downloadSnapshot));
+    }
+
+    private CompletableFuture<byte[]> downloadSnapshot(SegmentFooter footer) {
+        StoredBlock block = footer.producerSnapshot();
+        if (block.storedBytes() == 0) {
+            return CompletableFuture.completedFuture(new byte[0]);
+        }
+        String key = footer.identity().formatKey();
+        return downloader.downloadRange(key, block.position(), block.storedBytes(), INTERNAL_CLIENT_KEY, response -> {
+            ByteBuf snapshot = context.codec().decodeBlock(block, response, block.position(), key);
+            byte[] contents = ByteBufUtil.getBytes(snapshot);
+            snapshot.release();
+            return contents;
+        });
+    }
+}

@@ -1,0 +1,131 @@
+package io.tierlog.tiering.read;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.tiering.resource.BufferPool;
+import io.tierlog.tiering.resource.FairBudget;
+import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.resource.TieringContext;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Downloads and decodes parts of committed objects, within the download memory and fairly among clients. A download holds
+ * its memory until it is decoded, so the cold threads' progress limits the download rate. It makes one attempt; the reader
+ * retries with current metadata. Owned by the tiering event loop, on which its futures complete.
+ */
+final class Downloader {
+    private static final int MAX_REQUEST_COUNT = 128;
+
+    /** Verifies a response on a cold thread. The response is valid only during the call. */
+    interface Decoder<T> {
+        T decodeResponse(ByteBuf response) throws IOException;
+    }
+
+    private final TieringContext context;
+    private final EventLoop loop;
+    private final ColdExecutor executor;
+    private final FairBudget budget;
+    private final BufferPool buffers;
+    private final RequestHedger smallRequestHedger;
+    private final RequestHedger largeRequestHedger;
+    private final LongAdder downloadedBytes;
+    private final LongAdder requestCount;
+
+    Downloader(TieringContext context, EventLoop loop, ColdExecutor executor) {
+        this.context = context;
+        this.loop = loop;
+        this.executor = executor;
+        long memoryBytes = context.config().downloadMemoryBytes();
+        this.budget = new FairBudget(memoryBytes, memoryBytes / 4 * 3);
+        this.buffers = new BufferPool(context.environment().allocator(), memoryBytes);
+        this.smallRequestHedger = new RequestHedger(context, loop);
+        this.largeRequestHedger = new RequestHedger(context, loop);
+        Metrics metrics = context.environment().metrics();
+        this.downloadedBytes =
+                metrics.createCounter("tiering_downloaded_bytes_total", "Bytes received from the store.");
+        this.requestCount = metrics.createCounter("tiering_get_requests_total", "GET requests of cold reads.");
+        metrics.registerGauge("tiering_downloads_waiting", "Downloads that wait for memory.", budget::getWaitingCount);
+    }
+
+    <T> CompletableFuture<T> downloadRange(
+            String key, long position, int length, String clientKey, Decoder<T> decoder) {
+        Supplier<CompletableFuture<ByteBuf>> call = () -> {
+            ByteBuf buffer = buffers.acquireBuffer(length);
+            return context.store()
+                    .getRange(key, position, buffer.nioBuffer(0, length))
+                    .whenComplete((_, error) -> {
+                        if (error != null) {
+                            buffers.releaseBuffer(buffer);
+                        }
+                    })
+                    .thenApply(_ -> buffer.writerIndex(length));
+        };
+        return download(new Request(key, position, length, clientKey, call, buffers::releaseBuffer), decoder);
+    }
+
+    /** Downloads a whole, small object. */
+    <T> CompletableFuture<T> downloadObject(String key, String clientKey, Decoder<T> decoder) {
+        Supplier<CompletableFuture<ByteBuf>> call =
+                () -> context.store().getObject(key).thenApply(Unpooled::wrappedBuffer);
+        return download(new Request(key, 0, context.config().chunkBytes(), clientKey, call, ByteBuf::release), decoder);
+    }
+
+    private record Request(
+            String key,
+            long position,
+            int length,
+            String clientKey,
+            Supplier<CompletableFuture<ByteBuf>> call,
+            Consumer<ByteBuf> releaseResponse) {}
+
+    private <T> CompletableFuture<T> download(Request request, Decoder<T> decoder) {
+        long weight = Math.max(
+                BufferPool.computeCapacityBytes(request.length()),
+                context.config().downloadMemoryBytes() / MAX_REQUEST_COUNT);
+        RequestHedger hedger =
+                request.length() <= context.config().maxRangeBytes() / 4 ? smallRequestHedger : largeRequestHedger;
+        return budget.runWithPermit(
+                loop,
+                request.clientKey(),
+                weight,
+                () -> hedger.sendRequest(() -> sendCall(request), request.releaseResponse())
+                        .thenCompose(response -> executor.runTask(
+                                        request.clientKey(), request.length(), () -> decoder.decodeResponse(response))
+                                .whenComplete(
+                                        (_, _) -> request.releaseResponse().accept(response)))
+                        .whenComplete((_, error) -> recordOutcome(request, error)));
+    }
+
+    private CompletableFuture<ByteBuf> sendCall(Request request) {
+        requestCount.increment();
+        return context.health().observeCall(request.key(), request.call().get()).thenApply(response -> {
+            downloadedBytes.add(response.readableBytes());
+            return response;
+        });
+    }
+
+    private void recordOutcome(Request request, @Nullable Throwable error) {
+        if (error == null) {
+            context.health()
+                    .recordIntactRange(request.key(), request.position(), request.position() + request.length());
+            return;
+        }
+        Throwable cause = Futures.unwrapCause(error);
+        if (cause instanceof CorruptDataException
+                || cause instanceof NewerVersionException
+                || (cause instanceof ObjectStoreException failure
+                        && failure.getReason() == ObjectStoreException.Reason.NOT_FOUND)) {
+            context.health().recordDamage(request.key(), request.position(), cause);
+        }
+    }
+}

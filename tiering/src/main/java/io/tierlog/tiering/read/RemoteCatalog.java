@@ -1,0 +1,69 @@
+package io.tierlog.tiering.read;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.tiering.format.ManifestPages;
+import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.tiering.resource.RemoteChain;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds segments in manifest pages and loads their footers. Owned by the tiering event loop. */
+final class RemoteCatalog {
+    /** The approximate heap size of a decoded page entry or chunk entry. */
+    private static final long ENTRY_HEAP_BYTES = 120;
+
+    private final Downloader downloader;
+    private final IndexCache<List<RemoteSegment>> pages;
+    private final IndexCache<SegmentFooter> footers;
+
+    RemoteCatalog(Downloader downloader, long cacheBytes) {
+        this.downloader = downloader;
+        this.pages = new IndexCache<>(cacheBytes, entries -> (entries.size() + 1) * ENTRY_HEAP_BYTES);
+        this.footers = new IndexCache<>(cacheBytes, footer -> (footer.chunks().size() + 3) * ENTRY_HEAP_BYTES);
+    }
+
+    CompletableFuture<List<RemoteSegment>> loadPage(RemoteChain chain, PageReference page, String clientKey) {
+        return pages.getValue(
+                page.pageId(),
+                () -> downloader.downloadObject(
+                        chain.formatPageKey(page),
+                        clientKey,
+                        response ->
+                                ManifestPages.decodePage(chain.partitionId(), page, ByteBufUtil.getBytes(response))));
+    }
+
+    /** Returns the entries, of a page or the recent ones, among which is the first that ends above {@code offset}. */
+    CompletableFuture<List<RemoteSegment>> loadEntries(RemoteChain chain, long offset, String clientKey) {
+        PageReference page = chain.findPage(offset);
+        return page == null
+                ? CompletableFuture.completedFuture(chain.remoteLog().segments())
+                : loadPage(chain, page, clientKey);
+    }
+
+    /** Returns the footer of the segment that contains {@code offset}. */
+    CompletableFuture<SegmentFooter> findFooter(RemoteChain chain, long offset, String clientKey) {
+        return loadEntries(chain, offset, clientKey).thenCompose(entries -> {
+            RemoteSegment segment = RemoteChain.findEntry(entries, offset);
+            return segment != null && segment.startOffset() <= offset
+                    ? loadFooter(chain, segment, clientKey)
+                    : CompletableFuture.failedFuture(
+                            new IOException("No remote segment of partition=%s contains offset=%d"
+                                    .formatted(chain.partitionId(), offset)));
+        });
+    }
+
+    CompletableFuture<SegmentFooter> loadFooter(RemoteChain chain, RemoteSegment segment, String clientKey) {
+        return footers.getValue(segment.segmentId(), () -> {
+            String key = chain.formatSegmentKey(segment);
+            return downloader.downloadRange(
+                    key,
+                    segment.objectSizeBytes() - segment.footerSizeBytes(),
+                    segment.footerSizeBytes(),
+                    clientKey,
+                    response -> SegmentFooter.decodeCommittedFooter(ByteBufUtil.getBytes(response), key, segment));
+        });
+    }
+}

@@ -1,0 +1,158 @@
+package io.tierlog.tiering.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.tiering.resource.FairBudget;
+import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.resource.TieringContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves batches from downloaded chunks. Owned by the tiering event loop. */
+final class RemoteReader {
+    private final TieringContext context;
+    private final EventLoop loop;
+    private final ColdExecutor executor;
+    private final RemoteCatalog catalog;
+    private final ChunkLoader loader;
+    private final ReadAhead readAhead;
+
+    /** Bounds the chunks that reads in progress wait for or retain. */
+    private final FairBudget budget;
+
+    private final LongAdder deliveredBytes;
+
+    RemoteReader(
+            TieringContext context, EventLoop loop, ColdExecutor executor, RemoteCatalog catalog, ChunkLoader loader) {
+        this.context = context;
+        this.loop = loop;
+        this.executor = executor;
+        this.catalog = catalog;
+        this.loader = loader;
+        this.readAhead = new ReadAhead(context, catalog, loader);
+        long cacheBytes = context.config().chunkCacheBytes();
+        this.budget = new FairBudget(cacheBytes / 4, cacheBytes / 8);
+        Metrics metrics = context.environment().metrics();
+        this.deliveredBytes =
+                metrics.createCounter("tiering_remote_read_bytes_total", "Batch bytes served from the store.");
+        metrics.registerGauge(
+                "tiering_remote_reads_waiting", "Remote reads that wait for admission.", budget::getWaitingCount);
+    }
+
+    /** Runs {@code operation} when the chunks of about {@code sizeBytes} may be held. Thread-safe. */
+    <T> CompletableFuture<T> admitRead(
+            String clientKey, int sizeBytes, BooleanSupplier isAbandoned, Supplier<CompletableFuture<T>> operation) {
+        return budget.runWithPermit(
+                loop,
+                clientKey,
+                Math.max(sizeBytes, context.config().chunkBytes()),
+                () -> isAbandoned.getAsBoolean()
+                        ? CompletableFuture.failedFuture(new CancellationException("The read was abandoned"))
+                        : operation.get());
+    }
+
+    /** Returns batches of one segment. Thread-safe. */
+    CompletableFuture<ByteBuf> readBatches(RemoteRead read) {
+        return admitRead(
+                read.clientKey(),
+                read.maxBytes(),
+                read.isAbandoned(),
+                () -> catalog.findFooter(read.chain(), read.offset(), read.clientKey())
+                        .thenCompose(footer -> readSegment(read, footer))
+                        // One damaged chunk fails a whole GET, but must not hide the intact chunks before it.
+                        .exceptionallyCompose(error -> retryFirstChunk(read, error)));
+    }
+
+    private CompletableFuture<ByteBuf> retryFirstChunk(RemoteRead read, Throwable error) {
+        if (!(Futures.unwrapCause(error) instanceof CorruptDataException)) {
+            return CompletableFuture.failedFuture(error);
+        }
+        return catalog.findFooter(read.chain(), read.offset(), read.clientKey())
+                .thenCompose(footer -> deliverChunks(read, footer, null));
+    }
+
+    private CompletableFuture<ByteBuf> readSegment(RemoteRead read, SegmentFooter footer) {
+        ReadAhead.ReadStream stream = readAhead.findStream(read.chain().partitionId(), read.offset());
+        if (stream != null) {
+            // A first read downloads one chunk, and each further one at most as much as the stream has read.
+            long position =
+                    footer.chunks().get(footer.findChunkIndex(read.offset())).batchPosition();
+            loader.requestChunks(
+                    footer, position, position + Math.min(read.maxBytes(), stream.readBytes()), read.clientKey());
+        }
+        return deliverChunks(read, footer, stream);
+    }
+
+    private CompletableFuture<ByteBuf> deliverChunks(
+            RemoteRead read, SegmentFooter footer, ReadAhead.@Nullable ReadStream stream) {
+        int firstIndex = footer.findChunkIndex(read.offset());
+        return loader.retainChunks(
+                        footer, firstIndex, Math.max(1, read.maxBytes()), read.limitOffset(), read.clientKey())
+                .thenCompose(chunks -> {
+                    BatchSelection selection = new BatchSelection(read);
+                    return executor.runDelivery(read.clientKey(), read.maxBytes(), () -> selection.copyBatches(chunks))
+                            .whenComplete((_, _) -> chunks.forEach(ByteBuf::release))
+                            .thenApply(batches -> {
+                                deliveredBytes.add(batches.readableBytes());
+                                loader.recordRead(footer, firstIndex, selection.endOffset);
+                                readAhead.recordRead(
+                                        read, stream, footer, selection.endOffset, batches.readableBytes());
+                                return batches;
+                            });
+                });
+    }
+
+    /** Selects the batches of one read from consecutive chunks, on a cold thread. */
+    private final class BatchSelection {
+        private final RemoteRead read;
+        private int sizeBytes;
+        private boolean complete;
+        long endOffset;
+
+        BatchSelection(RemoteRead read) {
+            this.read = read;
+        }
+
+        ByteBuf copyBatches(List<ByteBuf> chunks) {
+            List<ByteBuf> slices = new ArrayList<>();
+            for (int index = 0; index < chunks.size() && !complete; index++) {
+                slices.add(selectBatches(chunks.get(index)));
+            }
+            ByteBuf batches = context.environment().allocator().buffer(sizeBytes);
+            // Copying from a new view leaves the internal state of the shared chunk untouched.
+            slices.forEach(slice -> batches.writeBytes(slice.nioBuffer()));
+            return batches;
+        }
+
+        private ByteBuf selectBatches(ByteBuf chunk) {
+            int startIndex = 0;
+            int index = 0;
+            while (index < chunk.writerIndex()) {
+                int batchBytes = RecordBatches.getSizeBytes(chunk, index);
+                long batchEndOffset = RecordBatches.getEndOffset(chunk, index);
+                if (batchEndOffset <= read.offset()) {
+                    startIndex = index + batchBytes;
+                } else if (sizeBytes > 0
+                        && (batchEndOffset > read.limitOffset() || (long) sizeBytes + batchBytes > read.maxBytes())) {
+                    complete = true;
+                    break;
+                } else {
+                    sizeBytes += batchBytes;
+                    endOffset = batchEndOffset;
+                }
+                index += batchBytes;
+            }
+            return chunk.slice(startIndex, index - startIndex);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.tierlog.tiering.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.resource.TieringContext;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cold reads of one replica. Owned by the shard's event loop. Each attempt chooses its tier from the current log and
+ * metadata, so a read that races with eviction, repair or the replacement of a page succeeds in its next attempt.
+ */
+public final class ReplicaReader {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReader.class);
+
+    private final TieringContext context;
+    private final ColdReads coldReads;
+    private final ReplicaContext replica;
+    private final Map<Long, CompletableFuture<?>> pendingReads = new LinkedHashMap<>();
+    private long nextReadId;
+
+    public ReplicaReader(TieringContext context, ColdReads coldReads, ReplicaContext replica) {
+        this.context = context;
+        this.coldReads = coldReads;
+        this.replica = replica;
+    }
+
+    /** See {@link TieredLog#readBatches}. */
+    public CompletableFuture<ByteBuf> readBatches(
+            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
+        int boundedMaxBytes = Math.min(maxBytes, context.config().maxRangeBytes());
+        return retryRead(
+                isAbandoned -> attemptRead(offset, limitOffset, boundedMaxBytes, remoteOnly, clientKey, isAbandoned),
+                ByteBuf::release);
+    }
+
+    /** See {@link TieredLog#findTimestamp}. */
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
+            long timestamp, long limitOffset, boolean remoteOnly) {
+        return retryRead(
+                isAbandoned -> new TimestampLookup(coldReads, replica, limitOffset, remoteOnly, isAbandoned)
+                        .findTimestamp(timestamp),
+                _ -> {});
+    }
+
+    /** See {@link TieredLog#findMaxTimestamp}. */
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly) {
+        return retryRead(
+                isAbandoned -> new TimestampLookup(coldReads, replica, limitOffset, remoteOnly, isAbandoned)
+                        .findMaxTimestamp(),
+                _ -> {});
+    }
+
+    /** See {@link TieredLog#readRemoteProducerSnapshot}. */
+    public CompletableFuture<byte[]> readRemoteProducerSnapshot() {
+        return retryRead(
+                _ -> {
+                    RemoteLog remoteLog = replica.getRemoteLog();
+                    if (remoteLog.segments().isEmpty() && remoteLog.pages().isEmpty()) {
+                        return CompletableFuture.completedFuture(new byte[0]);
+                    }
+                    long endOffset = remoteLog.segments().isEmpty()
+                            ? remoteLog.pages().getLast().endOffset()
+                            : remoteLog.segments().getLast().endOffset();
+                    return coldReads.readProducerSnapshot(replica.getChain(), endOffset - 1);
+                },
+                _ -> {});
+    }
+
+    /** Fails the pending reads, after the replica has been closed. */
+    public void failPendingReads() {
+        List.copyOf(pendingReads.values()).forEach(read -> read.completeExceptionally(createClosedException()));
+    }
+
+    private CompletableFuture<ByteBuf> attemptRead(
+            long offset,
+            long limitOffset,
+            int maxBytes,
+            boolean remoteOnly,
+            String clientKey,
+            BooleanSupplier isAbandoned) {
+        ReplicaLog log = replica.getLog();
+        RemoteLog remoteLog = replica.getRemoteLog();
+        LocalSegment segment = remoteOnly ? null : log.findSegment(offset);
+        // A damaged file is still tried while it is the only copy, because most of its batches may be intact.
+        if (segment != null && !(segment.isDamaged() && isInChain(remoteLog, offset))) {
+            return log.openSegment(segment, offset + 1)
+                    .thenCompose(reader -> coldReads.readLocalBatches(
+                            clientKey, maxBytes, () -> reader.readBatches(offset, limitOffset, maxBytes)));
+        }
+        if (offset < remoteLog.logStartOffset()) {
+            return CompletableFuture.failedFuture(new RequestException(
+                    Errors.OFFSET_OUT_OF_RANGE,
+                    "offset=%d of partition=%s is below logStartOffset=%d"
+                            .formatted(offset, replica.getPartitionId(), remoteLog.logStartOffset())));
+        }
+        long readAheadLimitOffset = remoteOnly || offset >= log.getStartOffset()
+                ? limitOffset
+                : Math.min(limitOffset, log.getStartOffset());
+        return coldReads.readRemoteBatches(new RemoteRead(
+                replica.getChain(), offset, limitOffset, maxBytes, readAheadLimitOffset, clientKey, isAbandoned));
+    }
+
+    private static boolean isInChain(RemoteLog remoteLog, long offset) {
+        return remoteLog.logStartOffset() <= offset && offset < remoteLog.endOffset();
+    }
+
+    private <T> CompletableFuture<T> retryRead(
+            Function<BooleanSupplier, CompletableFuture<T>> attempt, Consumer<T> discardResult) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        long readId = nextReadId++;
+        pendingReads.put(readId, result);
+        EventLoop loop = replica.getEventLoop();
+        loop.handleCompletion(
+                Futures.retryOperation(
+                        loop,
+                        context.createBackoff(),
+                        () -> result.isDone() || replica.isClosed()
+                                ? CompletableFuture.<T>failedFuture(createClosedException())
+                                : attempt.apply(result::isDone),
+                        error -> !result.isDone() && isRetriable(error)),
+                value -> {
+                    pendingReads.remove(readId);
+                    if (!result.complete(value)) {
+                        discardResult.accept(value);
+                    }
+                },
+                error -> {
+                    pendingReads.remove(readId);
+                    result.completeExceptionally(error);
+                });
+        return result;
+    }
+
+    private boolean isRetriable(Throwable error) {
+        if (error instanceof RequestException) {
+            return false;
+        }
+        if (!(error instanceof IOException || error instanceof CancellationException)) {
+            LOG.warn(
+                    "A cold read of partition={} failed unexpectedly and will be retried",
+                    replica.getPartitionId(),
+                    error);
+        }
+        return true;
+    }
+
+    private RequestException createClosedException() {
+        return new RequestException(
+                Errors.NOT_LEADER_OR_FOLLOWER,
+                "The replica of partition=%s is closed".formatted(replica.getPartitionId()));
+    }
+}

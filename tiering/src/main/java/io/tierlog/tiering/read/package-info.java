@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.read;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,32 @@
+package io.tierlog.tiering.resource;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.tiering.format.ObjectKeys;
+import io.tierlog.tiering.format.SortedLists;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The committed chain of one partition at one time, with what its object keys need. Immutable. */
+public record RemoteChain(UUID clusterId, PartitionId partitionId, RemoteLog remoteLog) {
+    public String formatSegmentKey(RemoteSegment segment) {
+        return ObjectKeys.formatSegmentKey(clusterId, partitionId, segment);
+    }
+
+    public String formatPageKey(PageReference page) {
+        return ObjectKeys.formatPageKey(clusterId, partitionId, page);
+    }
+
+    /** Returns the first page that ends above {@code offset}, or null if only recent entries do. */
+    public @Nullable PageReference findPage(long offset) {
+        return SortedLists.findElementAbove(remoteLog.pages(), PageReference::endOffset, offset);
+    }
+
+    /** Returns the first of {@code entries} that ends above {@code offset}, or null. */
+    public static @Nullable RemoteSegment findEntry(List<RemoteSegment> entries, long offset) {
+        return SortedLists.findElementAbove(entries, RemoteSegment::endOffset, offset);
+    }
+}

@@ -1,0 +1,95 @@
+package io.tierlog.tiering.resource;
+
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The recent failures of one broker's store calls, for the log and for operators. Thread-safe. */
+public final class StoreHealth {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreHealth.class);
+    private static final int MAX_DAMAGED_OBJECTS = 100;
+    private static final long LOG_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long DAMAGE_EXPIRY_NANOS = Duration.ofHours(1).toNanos();
+
+    /** A failed call; {@code current} means that no call has succeeded since. */
+    public record Failure(String message, long wallClockMs, boolean current) {}
+
+    private record Damage(long position, long detectedNanos) {}
+
+    private final Clock clock;
+    private final LongAdder damagedResponseCount;
+    private final TreeMap<String, Damage> damageByKey = new TreeMap<>();
+    private @Nullable Failure lastFailure;
+    private long nextLogNanos;
+
+    public StoreHealth(Clock clock, Metrics metrics) {
+        this.clock = clock;
+        this.nextLogNanos = clock.getMonotonicNanos();
+        this.damagedResponseCount = metrics.createCounter(
+                "tiering_damaged_responses_total",
+                "Reads of committed objects that were missing or failed verification.");
+        metrics.registerGauge(
+                "tiering_damaged_objects",
+                "Committed objects whose last read was missing or failed verification.",
+                () -> getDamagedObjects().size());
+    }
+
+    /** Records the outcome of {@code call}, which concerns {@code key}, and returns it. */
+    public <T> CompletableFuture<T> observeCall(String key, CompletableFuture<T> call) {
+        return call.whenComplete((_, error) -> recordOutcome(key, error));
+    }
+
+    public synchronized void recordDamage(String key, long position, Throwable error) {
+        damagedResponseCount.increment();
+        if (damageByKey.size() < MAX_DAMAGED_OBJECTS || damageByKey.containsKey(key)) {
+            damageByKey.put(key, new Damage(position, clock.getMonotonicNanos()));
+        }
+        logFailure(key, error);
+    }
+
+    /** Withdraws the damage of {@code key} if it was found in the verified bytes {@code [position, endPosition)}. */
+    public synchronized void recordIntactRange(String key, long position, long endPosition) {
+        Damage damage = damageByKey.get(key);
+        if (damage != null && position <= damage.position() && damage.position() < endPosition) {
+            damageByKey.remove(key);
+        }
+    }
+
+    public synchronized List<String> getDamagedObjects() {
+        long nowNanos = clock.getMonotonicNanos();
+        damageByKey.values().removeIf(damage -> nowNanos - damage.detectedNanos() > DAMAGE_EXPIRY_NANOS);
+        return List.copyOf(damageByKey.keySet());
+    }
+
+    public synchronized @Nullable Failure getLastFailure() {
+        return lastFailure;
+    }
+
+    private synchronized void recordOutcome(String key, @Nullable Throwable error) {
+        if (error != null) {
+            Throwable cause = Futures.unwrapCause(error);
+            lastFailure = new Failure(String.valueOf(cause.getMessage()), clock.getWallClockMillis(), true);
+            logFailure(key, cause);
+        } else if (lastFailure != null && lastFailure.current()) {
+            lastFailure = new Failure(lastFailure.message(), lastFailure.wallClockMs(), false);
+        }
+    }
+
+    private void logFailure(String key, Throwable error) {
+        long nowNanos = clock.getMonotonicNanos();
+        if (nowNanos - nextLogNanos >= 0) {
+            nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
+            LOG.warn(
+                    "A store call for key={} failed and will be retried (logged at most every 10 s): {}",
+                    key,
+                    error.toString());
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.tierlog.tiering.resource;
+
+import io.tierlog.common.Backoff;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.tiering.TieringConfig;
+import io.tierlog.tiering.format.BlockCodec;
+import java.time.Duration;
+
+/** What all parts of one broker's tiering share. Every member is thread-safe. */
+public record TieringContext(
+        NodeEnvironment environment,
+        TieringConfig config,
+        ObjectStore store,
+        ControllerClient controller,
+        BlockCodec codec,
+        StoreHealth health) {
+    public long getMonotonicNanos() {
+        return environment.clock().getMonotonicNanos();
+    }
+
+    /** Returns the backoff for retries of store calls and controller requests. */
+    public Backoff createBackoff() {
+        return new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2), environment.random());
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.resource;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,60 @@
+package io.tierlog.tiering.retention;
+
+import io.tierlog.common.Backoff;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.resource.TieringContext;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The one manifest page that a part of a replica's tiering is working on. Owned by the shard's event loop. */
+final class LoadedPage {
+    private final ColdReads coldReads;
+    private final ReplicaContext replica;
+    private final Backoff backoff;
+    private @Nullable UUID pageId;
+    private List<RemoteSegment> entries = List.of();
+    private boolean loading;
+
+    LoadedPage(TieringContext context, ColdReads coldReads, ReplicaContext replica) {
+        this.coldReads = coldReads;
+        this.replica = replica;
+        this.backoff = context.createBackoff();
+    }
+
+    /** Returns the entries of {@code page}, or null; then an evaluation follows when another call is worthwhile. */
+    @Nullable
+    List<RemoteSegment> findEntries(PageReference page) {
+        if (page.pageId().equals(pageId)) {
+            return entries;
+        }
+        if (!loading) {
+            loading = true;
+            EventLoop loop = replica.getEventLoop();
+            loop.handleCompletion(
+                    coldReads.loadPage(replica.getChain(), page),
+                    loadedEntries -> {
+                        pageId = page.pageId();
+                        entries = loadedEntries;
+                        backoff.reset();
+                        finishLoad();
+                    },
+                    _ -> loop.schedule(backoff.computeNextDelay(), this::finishLoad));
+        }
+        return null;
+    }
+
+    void discardEntries() {
+        pageId = null;
+        entries = List.of();
+    }
+
+    private void finishLoad() {
+        loading = false;
+        replica.requestEvaluation();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.retention;
+
+import org.jspecify.annotations.NullMarked;

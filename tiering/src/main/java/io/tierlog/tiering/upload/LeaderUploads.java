@@ -1,0 +1,70 @@
+package io.tierlog.tiering.upload;
+
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.resource.ReplicaContext;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Everything that the leader of one partition writes to the store in one epoch. Owned by the shard's event loop. An open
+ * upload of this epoch on which nothing works is aborted: that covers failed transfers, rejected pages, and a delayed
+ * duplicate of a {@link ControllerRequest.BeginUpload}.
+ */
+public final class LeaderUploads {
+    private static final Duration ABORT_RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final UploadResources resources;
+    private final ReplicaContext replica;
+    private final int leaderEpoch;
+    private final SegmentUploader segmentUploader;
+    private final PageSealer pageSealer;
+    private final Set<UUID> abortingObjectIds = new HashSet<>();
+
+    public LeaderUploads(UploadResources resources, ColdReads coldReads, ReplicaContext replica, int leaderEpoch) {
+        this.resources = resources;
+        this.replica = replica;
+        this.leaderEpoch = leaderEpoch;
+        this.segmentUploader = new SegmentUploader(resources, replica, leaderEpoch);
+        this.pageSealer = new PageSealer(resources, coldReads, replica, leaderEpoch);
+    }
+
+    /** Starts whatever the current log and metadata allow. */
+    public void evaluateState() {
+        segmentUploader.evaluateState();
+        pageSealer.evaluateState();
+        for (OpenUpload upload : replica.getRemoteLog().openUploads()) {
+            if (upload.uploaderEpoch() == leaderEpoch
+                    && !segmentUploader.ownsObject(upload)
+                    && !pageSealer.ownsObject(upload)
+                    && abortingObjectIds.add(upload.objectId())) {
+                abortUpload(upload.objectId());
+            }
+        }
+    }
+
+    /** Cancels all uploads. The epoch change aborts them in the metadata log. No further call is allowed. */
+    public void stopUploads() {
+        segmentUploader.stopUploads();
+        pageSealer.stopUploads();
+    }
+
+    private void abortUpload(UUID objectId) {
+        EventLoop loop = replica.getEventLoop();
+        Runnable finishAttempt = () -> loop.schedule(ABORT_RETRY_DELAY, () -> {
+            abortingObjectIds.remove(objectId);
+            replica.requestEvaluation();
+        });
+        loop.handleCompletion(
+                resources
+                        .context
+                        .controller()
+                        .sendRequest(new ControllerRequest.AbortUpload(replica.getPartitionId(), objectId)),
+                _ -> finishAttempt.run(),
+                _ -> finishAttempt.run());
+    }
+}

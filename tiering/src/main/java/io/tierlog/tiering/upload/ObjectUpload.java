@@ -1,0 +1,78 @@
+package io.tierlog.tiering.upload;
+
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.tiering.format.ObjectKeys;
+import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.resource.TieringContext;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * The calls that write one object under one key. Each is repeated unchanged until it succeeds, fails for good or is
+ * cancelled. Owned by the shard's event loop, on which its futures complete.
+ */
+final class ObjectUpload {
+    private final TieringContext context;
+    private final ReplicaContext replica;
+    private final OpenUpload descriptor;
+    private final String key;
+    private boolean cancelled;
+
+    /** Chooses a new object id, and so a key that has never been used. */
+    ObjectUpload(
+            TieringContext context, ReplicaContext replica, OpenUpload.Kind kind, int leaderEpoch, long startOffset) {
+        this.context = context;
+        this.replica = replica;
+        this.descriptor = new OpenUpload(kind, context.environment().generateId(), leaderEpoch, startOffset);
+        this.key = ObjectKeys.formatKey(replica.getImage().clusterId(), replica.getPartitionId(), descriptor);
+    }
+
+    OpenUpload getDescriptor() {
+        return descriptor;
+    }
+
+    String getKey() {
+        return key;
+    }
+
+    /** Prevents further calls. Those in flight still complete. */
+    void cancelUpload() {
+        cancelled = true;
+    }
+
+    boolean isCancelled() {
+        return cancelled;
+    }
+
+    /** Records the object in the metadata log, which must precede any store call. */
+    CompletableFuture<ControllerRequest.Done> beginUpload() {
+        ControllerRequest.BeginUpload request = new ControllerRequest.BeginUpload(replica.getPartitionId(), descriptor);
+        // A rejection is temporary (too many open uploads), or is followed by the loss of leadership.
+        return retryCall(() -> context.controller().sendRequest(request), _ -> true);
+    }
+
+    CompletableFuture<Void> putObject(ByteBuffer content) {
+        return retryStoreCall(() -> context.store().putObject(key, content), _ -> true);
+    }
+
+    <T> CompletableFuture<T> retryStoreCall(Supplier<CompletableFuture<T>> call, Predicate<Throwable> isRetriable) {
+        return retryCall(() -> context.health().observeCall(key, call.get()), isRetriable);
+    }
+
+    <T> CompletableFuture<T> retryCall(Supplier<CompletableFuture<T>> call, Predicate<Throwable> isRetriable) {
+        return Futures.retryOperation(
+                replica.getEventLoop(),
+                context.createBackoff(),
+                () -> cancelled ? CompletableFuture.<T>failedFuture(createCancellation()) : call.get(),
+                error -> !cancelled && isRetriable.test(error));
+    }
+
+    CancellationException createCancellation() {
+        return new CancellationException("The upload of key=%s was cancelled".formatted(key));
+    }
+}

@@ -1,0 +1,124 @@
+package io.tierlog.tiering.upload;
+
+import io.tierlog.common.Backoff;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.tiering.TieringConfig;
+import io.tierlog.tiering.format.ManifestPages;
+import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.resource.ReplicaContext;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the older entries of one partition's chain into manifest pages, so that the metadata image stays small. The last
+ * page is rewritten under a new key until it is full. Owned by the shard's event loop.
+ */
+final class PageSealer {
+    private static final Logger LOG = LoggerFactory.getLogger(PageSealer.class);
+
+    private final UploadResources resources;
+    private final ColdReads coldReads;
+    private final ReplicaContext replica;
+    private final int leaderEpoch;
+    private final Backoff backoff;
+    private @Nullable ObjectUpload currentUpload;
+    private boolean waitingForRestart;
+
+    PageSealer(UploadResources resources, ColdReads coldReads, ReplicaContext replica, int leaderEpoch) {
+        this.resources = resources;
+        this.coldReads = coldReads;
+        this.replica = replica;
+        this.leaderEpoch = leaderEpoch;
+        this.backoff = resources.context.createBackoff();
+    }
+
+    void evaluateState() {
+        TieringConfig config = resources.context.config();
+        RemoteLog remoteLog = replica.getRemoteLog();
+        int recentCount = remoteLog.segments().size();
+        if (currentUpload != null || waitingForRestart || recentCount < 3 * config.recentEntryCount()) {
+            return;
+        }
+        List<RemoteSegment> sealedEntries = List.copyOf(remoteLog
+                .segments()
+                .subList(0, Math.min(recentCount - config.recentEntryCount(), config.pageEntryCount())));
+        PageReference lastPage =
+                remoteLog.pages().isEmpty() ? null : remoteLog.pages().getLast();
+        boolean replacesLastPage =
+                lastPage != null && lastPage.segmentCount() + sealedEntries.size() <= config.pageEntryCount();
+        sealPage(sealedEntries, replacesLastPage ? lastPage : null);
+    }
+
+    boolean ownsObject(OpenUpload descriptor) {
+        return currentUpload != null && currentUpload.getDescriptor().equals(descriptor);
+    }
+
+    void stopUploads() {
+        if (currentUpload != null) {
+            currentUpload.cancelUpload();
+        }
+    }
+
+    private void sealPage(List<RemoteSegment> sealedEntries, @Nullable PageReference replacedPage) {
+        long startOffset = replacedPage != null
+                ? replacedPage.startOffset()
+                : sealedEntries.getFirst().startOffset();
+        ObjectUpload upload =
+                new ObjectUpload(resources.context, replica, OpenUpload.Kind.MANIFEST_PAGE, leaderEpoch, startOffset);
+        currentUpload = upload;
+        EventLoop loop = replica.getEventLoop();
+        CompletableFuture<List<RemoteSegment>> replacedEntries = replacedPage == null
+                ? CompletableFuture.completedFuture(List.of())
+                : Futures.completeOn(loop, coldReads.loadPage(replica.getChain(), replacedPage));
+        loop.handleCompletion(
+                replacedEntries.thenCompose(entries -> writePage(
+                        upload,
+                        Stream.concat(entries.stream(), sealedEntries.stream()).toList(),
+                        replacedPage == null ? null : replacedPage.pageId())),
+                _ -> {
+                    resources.pageCount.increment();
+                    currentUpload = null;
+                    backoff.reset();
+                    replica.requestEvaluation();
+                },
+                error -> {
+                    LOG.debug("The manifest page with key={} is abandoned: {}", upload.getKey(), error.toString());
+                    currentUpload = null;
+                    waitingForRestart = true;
+                    loop.schedule(backoff.computeNextDelay(), () -> {
+                        waitingForRestart = false;
+                        replica.requestEvaluation();
+                    });
+                });
+    }
+
+    private CompletableFuture<ControllerRequest.Done> writePage(
+            ObjectUpload upload, List<RemoteSegment> entries, @Nullable UUID replacedPageId) {
+        ManifestPages.EncodedPage page = ManifestPages.encodePage(
+                replica.getPartitionId(),
+                upload.getDescriptor().objectId(),
+                leaderEpoch,
+                entries,
+                replica.getRemoteLog().logStartOffset());
+        ControllerRequest.CommitPage commit =
+                new ControllerRequest.CommitPage(replica.getPartitionId(), page.reference(), replacedPageId);
+        return upload.beginUpload()
+                .thenCompose(_ -> upload.putObject(ByteBuffer.wrap(page.content())))
+                .thenCompose(_ -> upload.retryCall(
+                        () -> resources.context.controller().sendRequest(commit),
+                        error -> !(error instanceof RequestException)));
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.upload;
+
+import org.jspecify.annotations.NullMarked;
