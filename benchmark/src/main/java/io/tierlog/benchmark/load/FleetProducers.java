@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /** One idempotent producer, with its own connection, for each key. A few event loops run all of them. */
 final class FleetProducers implements Producers {
-    private static final int MIN_CONNECTIONS_PER_SHARD = 300;
+    private static final int MIN_CONNECTIONS_PER_SHARD = 200;
 
     private final EventLoopGroup eventLoops;
     private final List<FleetShard> shards = new ArrayList<>();
@@ -43,7 +43,7 @@ final class FleetProducers implements Producers {
         int shardCount = Math.clamp(
                 ownedKeys.length / MIN_CONNECTIONS_PER_SHARD,
                 1,
-                Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+                Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
         // The timers of the NIO transport have a resolution of 1 ms, which adds to the scheduling lag.
         eventLoops = new MultiThreadIoEventLoopGroup(
                 shardCount,

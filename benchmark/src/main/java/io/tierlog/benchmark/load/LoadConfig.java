@@ -318,13 +318,16 @@ public final class LoadConfig {
         properties.putIfAbsent("compression.type", codec);
         properties.putIfAbsent("delivery.timeout.ms", Integer.MAX_VALUE);
         properties.putIfAbsent("max.block.ms", Integer.MAX_VALUE);
-        properties.putIfAbsent("linger.ms", 5);
         if (getMaxMessageBytes() > DEFAULT_MESSAGE_LIMIT_BYTES) {
             properties.putIfAbsent("max.request.size", getMaxMessageBytes());
         }
         if (largeBatches) {
+            // Each batch takes batch.size from the buffer however little it holds, so batches must have time to fill.
             properties.putIfAbsent("batch.size", 256 << 10);
+            properties.putIfAbsent("linger.ms", 500);
+            properties.putIfAbsent("buffer.memory", 64 << 20);
         } else {
+            properties.putIfAbsent("linger.ms", 5);
             properties.putIfAbsent("max.in.flight.requests.per.connection", 1);
         }
         return properties;
