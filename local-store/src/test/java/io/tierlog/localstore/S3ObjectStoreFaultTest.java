@@ -245,7 +245,7 @@ class S3ObjectStoreFaultTest {
     void bucketCheckNamesMissingPermission(String method, String uriPattern, String permission) {
         proxy.setRules(injectFault(Fault.ACCESS_DENIED).withMethod(method).withUriPattern(uriPattern));
         assertThat(BucketCheck.findProblems(store, "node")).singleElement().satisfies(problem -> {
-            assertThat(problem.permanent()).isTrue();
+            assertThat(problem.severity()).isEqualTo(BucketCheck.Severity.ERROR);
             assertThat(problem.message()).contains(permission);
         });
     }
@@ -255,10 +255,10 @@ class S3ObjectStoreFaultTest {
         try (var missing = new S3ObjectStore(createConfig(proxy.getEndpoint(), "missing"), metrics)) {
             assertThat(BucketCheck.findProblems(missing, "node"))
                     .singleElement()
-                    .matches(BucketCheck.Problem::permanent);
+                    .matches(problem -> problem.severity() == BucketCheck.Severity.ERROR);
         }
         proxy.setRules(injectFault(Fault.RESET));
-        assertThat(BucketCheck.findProblems(store, "node")).singleElement().matches(problem -> !problem.permanent());
+        assertThat(BucketCheck.findProblems(store, "node")).singleElement().matches(problem -> problem.severity() == BucketCheck.Severity.WARNING);
     }
 
     private CompletableFuture<Void> putContent() {

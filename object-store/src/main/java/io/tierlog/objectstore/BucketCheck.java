@@ -17,12 +17,16 @@ public final class BucketCheck {
 
     private static final byte[] CONTENT = "Tierlog bucket check".getBytes(StandardCharsets.US_ASCII);
 
-    /**
-     * One failed check.
-     *
-     * @param permanent true if the store refused or lacks something, false if a later check may succeed unaided
-     */
-    public record Problem(boolean permanent, String message) {}
+    /** How a problem affects a cluster. */
+    public enum Severity {
+        /** Uploads, reads or deletions cannot work until the operator acts. */
+        ERROR,
+        /** The store is unavailable for now, or lacks a feature that normal operation does not need. */
+        WARNING
+    }
+
+    /** One failed check. */
+    public record Problem(Severity severity, String message) {}
 
     private final ObjectStore store;
     private final String key;
@@ -57,14 +61,13 @@ public final class BucketCheck {
         ByteBuffer range = ByteBuffer.allocate(CONTENT.length - 2);
         store.getRange(key, 1, range).join();
         if (!range.equals(ByteBuffer.wrap(CONTENT, 1, range.capacity()))) {
-            problems.add(new Problem(true, "A ranged GET of key=" + key + " returned other bytes than were written"));
+            problems.add(new Problem(Severity.ERROR, "A ranged GET of key=" + key + " returned other bytes than were written"));
         }
     }
 
     private void checkConditionalWrite() {
         if (store.putObjectIfAbsent(key, ByteBuffer.wrap(CONTENT)).join()) {
-            problems.add(new Problem(
-                    true,
+            problems.add(new Problem(Severity.WARNING,
                     "The store ignores If-None-Match on PUT; restore needs conditional writes to claim a generation"));
         }
     }
@@ -85,8 +88,7 @@ public final class BucketCheck {
 
     private void checkDeletion() {
         if (!store.deleteObjects(List.of(key)).join().isEmpty()) {
-            problems.add(new Problem(
-                    true, "The store did not delete key=" + key + "; check the permission s3:DeleteObject"));
+            problems.add(new Problem(Severity.ERROR, "The store did not delete key=" + key + "; check the permission s3:DeleteObject"));
         }
     }
 
@@ -107,9 +109,9 @@ public final class BucketCheck {
     private static Problem describeFailure(String permission, Reason reason, String detail) {
         return switch (reason) {
             case ACCESS_DENIED ->
-                new Problem(true, "The credentials are invalid or lack the permission " + permission + ": " + detail);
-            case NOT_FOUND -> new Problem(true, "The bucket does not exist, or lost the probe object: " + detail);
-            case THROTTLED, TIMED_OUT, UNAVAILABLE -> new Problem(false, "The store is unavailable: " + detail);
+                new Problem(Severity.ERROR, "The credentials are invalid or lack the permission " + permission + ": " + detail);
+            case NOT_FOUND -> new Problem(Severity.ERROR, "The bucket does not exist, or lost the probe object: " + detail);
+            case THROTTLED, TIMED_OUT, UNAVAILABLE -> new Problem(Severity.WARNING, "The store is unavailable: " + detail);
         };
     }
 }

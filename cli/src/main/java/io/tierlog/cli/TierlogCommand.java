@@ -1,0 +1,102 @@
+package io.tierlog.cli;
+
+import io.tierlog.cli.client.ConsumeCommand;
+import io.tierlog.cli.client.GroupCommand;
+import io.tierlog.cli.client.ProduceCommand;
+import io.tierlog.cli.client.TopicCommand;
+import io.tierlog.cli.cluster.ClusterCommand;
+import io.tierlog.cli.demo.DemoCommand;
+import io.tierlog.cli.node.FormatCommand;
+import io.tierlog.cli.node.ServerCommand;
+import io.tierlog.cli.node.StoreCommand;
+import io.tierlog.cli.operator.FlushCommand;
+import io.tierlog.cli.operator.StatusCommand;
+import io.tierlog.cli.support.BaseCommand;
+import io.tierlog.cli.support.FailureMessages;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine;
+
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The root command. To add a command, extend {@link ClientCommand} and list the class here. */
+@Command(
+        name = "tierlog",
+        description = "A partitioned, replicated log that speaks the Kafka protocol and tiers to an S3-compatible store.",
+        footer = "%nExit codes: 0 for success, 1 for a failure, 2 for wrong usage.",
+        versionProvider = TierlogCommand.ManifestVersion.class,
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            FormatCommand.class,
+            ServerCommand.class,
+            StatusCommand.class,
+            FlushCommand.class,
+            TopicCommand.class,
+            GroupCommand.class,
+            ProduceCommand.class,
+            ConsumeCommand.class,
+            StoreCommand.class
+        })
+public final class TierlogCommand {
+    private static final int USAGE_WIDTH = 110;
+
+    @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+    boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean versionRequested;
+
+    public static void main(String[] arguments) {
+        if (System.getenv(LoggingConfigurator.LEVEL_VARIABLE) == null) {
+            // The stock client logs every retry. A command reports the final error itself.
+            LoggingConfigurator.disableLogger("org.apache.kafka");
+        }
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new TierlogCommand())
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(USAGE_WIDTH)
+                .setParameterExceptionHandler((failure, _) -> reportWrongUsage(failure))
+                .setExecutionExceptionHandler(TierlogCommand::reportFailure);
+    }
+
+    private static int reportWrongUsage(ParameterException failure) {
+        CommandLine command = failure.getCommandLine();
+        command.getErr().println("tierlog: " + failure.getMessage());
+        CommandLine.UnmatchedArgumentException.printSuggestions(failure, command.getErr());
+        if (command.getSubcommands().isEmpty()) {
+            command.getErr().println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for the options.");
+        } else {
+            command.usage(command.getErr());
+        }
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult) {
+        String message = FailureMessages.describeFailure(failure);
+        command.getErr().println("tierlog: " + message);
+        if (FailureMessages.isDefect(failure) || System.getenv(LoggingConfigurator.LEVEL_VARIABLE) != null) {
+            failure.printStackTrace(command.getErr());
+        }
+        if (command.getCommand() instanceof BaseCommand failedCommand) {
+            failedCommand.printJsonError(message);
+        }
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    static final class ManifestVersion implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = TierlogCommand.class.getPackage().getImplementationVersion();
+            return new String[] {"tierlog " + Objects.requireNonNullElse(version, "(not packaged)")};
+        }
+    }
+}

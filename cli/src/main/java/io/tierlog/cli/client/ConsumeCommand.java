@@ -1,0 +1,132 @@
+package io.tierlog.cli.client;
+
+import io.tierlog.cli.support.ClientCommand;
+import io.tierlog.cli.support.CommandException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+
+@Command(name = "consume", description = "Print a topic's records, from either tier, up to its current end.")
+@SuppressWarnings("NullAway.Init")
+public final class ConsumeCommand extends ClientCommand {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+
+    @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The topic.")
+    String topic;
+
+    @Option(names = "--partition", paramLabel = "N", description = "Only this partition.")
+    @Nullable Integer partitionIndex;
+
+    @Option(names = "--from", paramLabel = "POSITION", converter = StartPosition.Converter.class, description = StartPosition.SYNTAX + ". Default: earliest.")
+    StartPosition position = StartPosition.parsePosition("earliest");
+
+    @Option(names = "--group", paramLabel = "NAME", description = "Start at this group's committed offsets, where it has any, and commit what is printed.")
+    @Nullable String group;
+
+    @Option(names = "--follow", description = "Keep waiting for new records.")
+    boolean follow;
+
+    @Option(names = "--max-records", paramLabel = "N", description = "Stop after this many records.")
+    long maxRecordCount = Long.MAX_VALUE;
+
+    @Option(names = "--key-separator", paramLabel = "TEXT", description = "Print the key and TEXT before each value.")
+    @Nullable String keySeparator;
+
+    @Option(names = "--print-positions", description = "Print the partition, offset and timestamp before each record.")
+    boolean printPositions;
+
+    @Option(names = "--timeout-seconds", paramLabel = "N", description = "Without --follow, fail if existing records do not arrive for this long. Default: ${DEFAULT-VALUE}.")
+    int timeoutSeconds = 120;
+
+    @Override
+    protected void runCommand() throws Exception {
+        checkUsage(maxRecordCount > 0, "--max-records must be positive, but is " + maxRecordCount);
+        checkUsage(!(follow && isJsonRequested()) || maxRecordCount < Long.MAX_VALUE, "--json with --follow needs --max-records, so that the document ends");
+        Map<String, Object> properties = createClientProperties();
+        properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        // Records that expire during the read must cause an error, not a silent skip.
+        properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        // Closing the consumer waits for the fetch in flight.
+        properties.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) POLL_TIMEOUT.toMillis());
+        if (group != null) {
+            properties.put(ConsumerConfig.GROUP_ID_CONFIG, group);
+        }
+        try (Admin admin = createAdmin();
+                var consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            List<TopicPartition> partitions = PartitionOffsets.listPartitions(admin, topic, partitionIndex);
+            consumer.assign(partitions);
+            position.resolveOffsets(admin, partitions).forEach(consumer::seek);
+            if (group != null) {
+                consumer.committed(Set.copyOf(partitions)).forEach((partition, commit) -> {
+                    if (commit != null) {
+                        consumer.seek(partition, commit);
+                    }
+                });
+            }
+            Map<TopicPartition, Long> endOffsets = PartitionOffsets.listOffsets(admin, partitions, OffsetSpec.latest());
+            if (follow) {
+                endOffsets.replaceAll((_, _) -> Long.MAX_VALUE);
+            }
+            // Unlike System.out, this stream reports a closed pipe, which ends the command.
+            var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
+            try (var printer = new RecordPrinter(output, beginStreamedResult(), keySeparator, printPositions)) {
+                printRecords(consumer, endOffsets, printer);
+            }
+        }
+    }
+
+    private void printRecords(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, RecordPrinter printer) throws IOException {
+        long printedCount = 0;
+        long lastProgressNanos = System.nanoTime();
+        while (printedCount < maxRecordCount && pauseFinishedPartitions(consumer, endOffsets)) {
+            Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+                TopicPartition partition = new TopicPartition(topic, record.partition());
+                if (printedCount < maxRecordCount && record.offset() < endOffsets.getOrDefault(partition, 0L)) {
+                    printer.printRecord(record);
+                    printedCount++;
+                    commits.put(partition, new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""));
+                }
+            }
+            if (!commits.isEmpty()) {
+                printer.flushOutput();
+                if (group != null) {
+                    consumer.commitSync(commits);
+                }
+                lastProgressNanos = System.nanoTime();
+            } else if (!follow && System.nanoTime() - lastProgressNanos > TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
+                throw new CommandException("No record of %s arrived for %d s; check 'tierlog status'".formatted(endOffsets.keySet(), timeoutSeconds));
+            }
+        }
+    }
+
+    /** Removes the partitions that are read to their end from {@code endOffsets}, and returns whether any remains. */
+    private static boolean pauseFinishedPartitions(KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> endOffsets) {
+        List<TopicPartition> finishedPartitions = endOffsets.entrySet().stream()
+                .filter(entry -> consumer.position(entry.getKey()) >= entry.getValue())
+                .map(Map.Entry::getKey)
+                .toList();
+        consumer.pause(finishedPartitions);
+        finishedPartitions.forEach(endOffsets::remove);
+        return !endOffsets.isEmpty();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.cli.client;
+
+import org.jspecify.annotations.NullMarked;

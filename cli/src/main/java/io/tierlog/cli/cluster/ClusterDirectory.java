@@ -1,0 +1,113 @@
+package io.tierlog.cli.cluster;
+
+import io.tierlog.cli.node.NodeProcesses;
+import io.tierlog.cli.support.CommandException;
+import io.tierlog.cli.support.ParallelCalls;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+
+/** The directory of a local cluster: its saved layout and one {@link NodeDirectory} per process. */
+public final class ClusterDirectory {
+    private final Path path;
+
+    /** Creates {@code path} if it does not exist. */
+    public ClusterDirectory(Path path) throws IOException {
+        // Processes are recognized by this path, so it must not depend on symbolic links or the working directory.
+        this.path = Files.createDirectories(path).toRealPath();
+    }
+
+    public static boolean containsCluster(Path path) {
+        return Files.exists(getLayoutFile(path));
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Returns the root of the local store, which holds one plain file per object. */
+    public Path getObjectStoreDirectory() {
+        return path.resolve("object-store");
+    }
+
+    public NodeDirectory getNode(NodeName name) {
+        return new NodeDirectory(name, path.resolve(name.toString()));
+    }
+
+    public ClusterLayout readLayout() throws IOException {
+        return ClusterLayout.readFile(getLayoutFile(path));
+    }
+
+    /**
+     * Saves {@code layout}, and adds {@code settings} to the configuration of every node. Controllers are formatted only
+     * if the directory holds no cluster yet: formatting an erased controller would let it vote with an empty log.
+     */
+    public void configureCluster(ClusterLayout layout, Map<String, String> settings)
+            throws IOException, InterruptedException {
+        try (Closeable _ = acquireLock()) {
+            boolean newCluster = !containsCluster(path);
+            List<NodeDirectory> nodes = layout.listNodes().stream()
+                    .filter(name -> name.kind() != NodeName.Kind.STORE)
+                    .map(this::getNode)
+                    .toList();
+            for (NodeDirectory node : nodes) {
+                if (newCluster && node.hasData()) {
+                    throw new CommandException("%s holds data, but %s is missing. Use an empty directory for a new cluster."
+                            .formatted(node.getDataDirectory(), getLayoutFile(path)));
+                }
+            }
+            for (NodeDirectory node : nodes) {
+                if (newCluster || !Files.exists(node.getConfigFile())) {
+                    node.updateConfig(inheritSettings(layout, node, nodes));
+                }
+                if (!settings.isEmpty()) {
+                    node.updateConfig(settings);
+                }
+            }
+            if (newCluster) {
+                ParallelCalls.applyToAll(layout.listNodes(NodeName.Kind.CONTROLLER), controller -> {
+                    NodeProcesses.formatController(NodeConfig.load(getNode(controller).getConfigFile(), Map.of()));
+                    return controller;
+                });
+            }
+            NodeDirectory.writeFileAtomically(getLayoutFile(path), layout.encodeJson());
+        }
+    }
+
+    /** Excludes other processes that start or stop nodes of this cluster. The threads of one JVM must not overlap. */
+    Closeable acquireLock() throws IOException {
+        FileChannel channel = FileChannel.open(path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            channel.lock();
+        } catch (IOException | RuntimeException failure) {
+            channel.close();
+            throw failure;
+        }
+        return channel;
+    }
+
+    /** A node that is added later, or whose directory was erased, gets the earlier {@code --set} values of a peer. */
+    private static Map<String, String> inheritSettings(ClusterLayout layout, NodeDirectory node, List<NodeDirectory> peers)
+            throws IOException {
+        Map<String, String> settings = new TreeMap<>();
+        for (NodeDirectory peer : peers) {
+            if (Files.exists(peer.getConfigFile())) {
+                peer.readConfig().forEach((key, value) -> settings.put((String) key, (String) value));
+                break;
+            }
+        }
+        settings.putAll(layout.createNodeSettings(node.name()));
+        return settings;
+    }
+
+    private static Path getLayoutFile(Path directory) {
+        return directory.resolve("cluster.json");
+    }
+}

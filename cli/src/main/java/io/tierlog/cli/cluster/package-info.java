@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.cli.cluster;
+
+import org.jspecify.annotations.NullMarked;

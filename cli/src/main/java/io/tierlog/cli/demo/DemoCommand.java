@@ -1,0 +1,61 @@
+package io.tierlog.cli.demo;
+
+import io.tierlog.cli.cluster.ClusterDirectory;
+import io.tierlog.cli.cluster.ClusterLayout;
+import io.tierlog.cli.cluster.ClusterStarter;
+import io.tierlog.cli.cluster.ClusterStopper;
+import io.tierlog.cli.cluster.PortRange;
+import io.tierlog.cli.support.BaseCommand;
+import java.io.Closeable;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+
+import org.apache.kafka.common.utils.Utils;
+
+@Command(
+        name = "demo",
+        description = {
+            "Run the main job on a temporary local cluster, verify every record, and stop.",
+            "It writes freight events, kills a leader, evicts every local copy and replays the history from the store."
+        })
+public final class DemoCommand extends BaseCommand {
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+
+    @Override
+    protected void runCommand() throws Exception {
+        Consumer<String> output = isJsonRequested() ? this::printMessage : System.out::println;
+        ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("tierlog-demo-"));
+        DemoScenario.Result result;
+        try (PortRange ports = PortRange.reserveRange();
+                Closeable _ = ClusterStopper.killClusterAfterExit(directory)) {
+            result = runOnCluster(directory, new ClusterLayout(3, 3, ports.getBasePort(), null, ClusterLayout.LOCAL_BUCKET, List.of()), output);
+        } catch (Exception failure) {
+            printMessage("The demo failed. The logs of its nodes remain in " + directory.getPath());
+            throw failure;
+        }
+        Utils.delete(directory.getPath().toFile());
+        printResult(result, "\nVerified: all %d acknowledged events were read once, unchanged and at their acknowledged offsets, from both tiers".formatted(result.eventCount()));
+    }
+
+    private static DemoScenario.Result runOnCluster(ClusterDirectory directory, ClusterLayout layout, Consumer<String> output) throws Exception {
+        output.accept("Starting 3 brokers, 3 controllers and an S3 store in " + directory.getPath());
+        directory.configureCluster(layout, Map.of());
+        ClusterStopper stopper = new ClusterStopper(directory, output);
+        try {
+            ClusterStarter starter = new ClusterStarter(directory, System.getenv(), output);
+            starter.launchNodes(layout.listNodes());
+            starter.waitUntilReady(layout.listNodes(), START_TIMEOUT);
+            output.accept("The cluster serves the Kafka protocol on " + layout.getBootstrapServers());
+            DemoScenario.Result result = new DemoScenario(directory, output).runSteps();
+            output.accept("Stopping the cluster");
+            stopper.stopNodes(layout.listNodes());
+            return result;
+        } finally {
+            stopper.killNodes(layout.listNodes());
+        }
+    }
+}

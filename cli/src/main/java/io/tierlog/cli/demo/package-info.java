@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.cli.demo;
+
+import org.jspecify.annotations.NullMarked;

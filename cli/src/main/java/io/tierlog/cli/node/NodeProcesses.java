@@ -1,0 +1,15 @@
+package io.tierlog.cli.node;
+
+/** Starts and formats nodes. */
+public final class NodeProcesses {
+    private NodeProcesses() {}
+
+    static AutoCloseable startNode(NodeConfig config) throws Exception {
+        return (AutoCloseable) Class.forName(config.role() == NodeConfig.Role.BROKER ? "io.tierlog.server.BrokerProcess" : "io.tierlog.controller.ControllerProcess")
+                .getMethod("start", NodeConfig.class).invoke(null, config);
+    }
+
+    public static void formatController(NodeConfig config) throws Exception {
+        Class.forName("io.tierlog.controller.ControllerProcess").getMethod("format", NodeConfig.class).invoke(null, config);
+    }
+}

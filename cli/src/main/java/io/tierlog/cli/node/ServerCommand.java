@@ -1,0 +1,43 @@
+package io.tierlog.cli.node;
+
+import io.tierlog.common.Metrics;
+import io.tierlog.objectstore.BucketCheck;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.s3.S3ObjectStore;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs one node until it gets a termination signal. */
+@Command(name = "server", description = "Run one broker or controller in the foreground. SIGTERM stops it gracefully.")
+public final class ServerCommand implements Callable<Integer> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerCommand.class);
+
+    @Mixin
+    ConfigOption configOption = new ConfigOption();
+
+    @Override
+    public Integer call() throws Exception {
+        NodeConfig config = configOption.loadConfig();
+        AutoCloseable node = NodeProcesses.startNode(config);
+        Thread.ofVirtual().name("bucket-check").start(() -> checkBucket(config));
+        return ForegroundService.runUntilSignal(node);
+    }
+
+    /** A problem does not stop the node: it can still replicate and serve local data, and retries the store. */
+    private static void checkBucket(NodeConfig config) {
+        try (ObjectStore store = S3ObjectStore.create(config, new Metrics())) {
+            String probeName = config.role().name().toLowerCase(Locale.ROOT) + "-" + config.nodeId();
+            for (BucketCheck.Problem problem : BucketCheck.findProblems(store, probeName)) {
+                if (problem.severity() == BucketCheck.Severity.ERROR) {
+                    LOGGER.error("Bucket check: {}", problem.message());
+                } else {
+                    LOGGER.warn("Bucket check: {}", problem.message());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.cli.node;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,129 @@
+package io.tierlog.cli.operator;
+
+import io.tierlog.cli.support.CommandException;
+import io.tierlog.cli.support.FailureMessages;
+import io.tierlog.cli.support.ParallelCalls;
+import io.tierlog.cli.support.Polling;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.server.operator.ClusterDescription;
+import io.tierlog.server.operator.FlushResult;
+import io.tierlog.server.operator.OperatorClient;
+import io.tierlog.server.operator.OperatorRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
+
+/** Uploads every record that was committed before the call. Repeats its requests while leadership moves. */
+public final class ClusterFlusher {
+    /** A round is short, so that a broker that has stopped answering delays the others' retries only briefly. */
+    private static final long MAX_ROUND_MS = 15_000;
+
+    private static final int MAX_LISTED_PARTITION_COUNT = 5;
+
+    private final OperatorClient client;
+    private final @Nullable String topic;
+    private final boolean stopWrites;
+    private final Set<PartitionId> flushedPartitions = new HashSet<>();
+    private final Map<PartitionId, String> failureMessages = new HashMap<>();
+    private List<PendingPartition> pendingPartitions = List.of();
+    private String clusterFailure = "";
+
+    private record PendingPartition(PartitionId id, String name, int leaderId) {}
+
+    private record Round(int brokerId, FlushResult result, @Nullable String failure) {}
+
+    /** {@code topic} and {@code stopWrites} are those of {@link OperatorRequest.Flush}. */
+    public ClusterFlusher(OperatorClient client, @Nullable String topic, boolean stopWrites) {
+        this.client = client;
+        this.topic = topic;
+        this.stopWrites = stopWrites;
+    }
+
+    /** Returns the number of flushed partitions, or throws a {@link CommandException} that names the others. */
+    public int flushPartitions(Duration timeout) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        ClusterDescription initialCluster = client.sendRequest(new OperatorRequest.DescribeCluster());
+        if (topic != null && initialCluster.topics().stream().noneMatch(entry -> entry.name().equals(topic))) {
+            throw new CommandException("The topic " + topic + " does not exist");
+        }
+        // Only partitions that exist now can hold records that were committed before the call.
+        Set<PartitionId> requiredPartitions = new HashSet<>();
+        listUnflushedPartitions(initialCluster).forEach(partition -> requiredPartitions.add(partition.id()));
+        if (!Polling.waitUntil(timeout, () -> runRound(requiredPartitions, deadlineNanos))) {
+            throw new CommandException("%d of %d partitions were not flushed within %d s%s%s"
+                    .formatted(pendingPartitions.size(), requiredPartitions.size(), timeout.toSeconds(), clusterFailure, describePendingPartitions()));
+        }
+        return requiredPartitions.size();
+    }
+
+    /** Sends one request to each leader of a pending partition, and returns whether none remains. */
+    private boolean runRound(Set<PartitionId> requiredPartitions, long deadlineNanos) throws InterruptedException {
+        ClusterDescription cluster;
+        try {
+            cluster = client.sendRequest(new OperatorRequest.DescribeCluster());
+        } catch (IOException | RequestException failure) {
+            clusterFailure = ": " + FailureMessages.describeFailure(failure);
+            return false;
+        }
+        clusterFailure = cluster.controllerReachable() ? "" : ": the controllers are unreachable";
+        pendingPartitions = listUnflushedPartitions(cluster).stream()
+                .filter(partition -> requiredPartitions.contains(partition.id()))
+                .toList();
+        List<BrokerEntry> leaders = cluster.brokers().stream()
+                .filter(broker -> pendingPartitions.stream().anyMatch(partition -> partition.leaderId() == broker.brokerId()))
+                .toList();
+        int timeoutMs = Math.clamp(TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()), 1, (int) MAX_ROUND_MS);
+        ParallelCalls.applyToAll(leaders, leader -> flushBroker(leader, timeoutMs)).forEach(this::recordRound);
+        pendingPartitions = pendingPartitions.stream().filter(partition -> !flushedPartitions.contains(partition.id())).toList();
+        return pendingPartitions.isEmpty();
+    }
+
+    private Round flushBroker(BrokerEntry broker, int timeoutMs) {
+        try {
+            FlushResult result = client.sendRequest(broker.address(), new OperatorRequest.Flush(topic, stopWrites, timeoutMs));
+            return new Round(broker.brokerId(), result, null);
+        } catch (IOException | RequestException failure) {
+            return new Round(broker.brokerId(), new FlushResult(List.of(), List.of()), FailureMessages.describeFailure(failure));
+        }
+    }
+
+    private void recordRound(Round round) {
+        flushedPartitions.addAll(round.result().flushedPartitions());
+        round.result().failures().forEach(failure -> failureMessages.put(failure.partitionId(), failure.message()));
+        for (PendingPartition partition : pendingPartitions) {
+            if (round.failure() != null && partition.leaderId() == round.brokerId()) {
+                failureMessages.put(partition.id(), "broker " + round.brokerId() + ": " + round.failure());
+            }
+        }
+    }
+
+    private List<PendingPartition> listUnflushedPartitions(ClusterDescription cluster) {
+        return cluster.topics().stream()
+                .filter(entry -> topic == null || entry.name().equals(topic))
+                .flatMap(entry -> entry.partitions().stream()
+                        .map(partition -> new PendingPartition(
+                                new PartitionId(entry.topicId(), partition.index()),
+                                entry.name() + "-" + partition.index(),
+                                partition.leaderId())))
+                .filter(partition -> !flushedPartitions.contains(partition.id()))
+                .toList();
+    }
+
+    private String describePendingPartitions() {
+        return pendingPartitions.stream()
+                .limit(MAX_LISTED_PARTITION_COUNT)
+                .map(partition -> "\n  " + partition.name() + ": "
+                        + (partition.leaderId() < 0 ? "no leader" : failureMessages.getOrDefault(partition.id(), "the leader is not ready")))
+                .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,107 @@
+package io.tierlog.cli.operator;
+
+import io.tierlog.cli.support.Units;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.objectstore.s3.StoreError;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+import io.tierlog.cli.operator.ClusterStatus.Broker;
+import io.tierlog.cli.operator.ClusterStatus.Problem;
+import io.tierlog.cli.operator.ClusterStatus.Topic;
+import io.tierlog.cli.operator.ClusterStatus.Usage;
+import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+
+/** Derives the problems of a cluster from its state, the most severe first. */
+final class HealthCheck {
+    private static final int MAX_LISTED_PARTITION_COUNT = 5;
+    private static final long RECENT_ERROR_MS = 30_000;
+
+    private final List<Topic> topics;
+    private final List<Problem> problems = new ArrayList<>();
+
+    private HealthCheck(List<Topic> topics) {
+        this.topics = topics;
+    }
+
+    static List<Problem> findProblems(boolean controllerReachable, List<Broker> brokers, List<Topic> topics, long nowMs) {
+        HealthCheck check = new HealthCheck(topics);
+        if (!controllerReachable) {
+            check.problems.add(new Problem(
+                    "The controllers are unreachable or have no quorum, so this report may be outdated",
+                    "Start the stopped controllers. Until then there is no failover and no upload is committed."));
+        }
+        check.checkPartitions(
+                partition -> partition.leaderId() < 0,
+                "without a leader",
+                "Start the brokers that hold their replicas.");
+        check.checkPartitions(
+                PartitionEntry::readOnly,
+                "read-only, because every copy of the tail is lost",
+                "Bring back a broker with an intact disk, or run 'tierlog partition recover --accept-data-loss'.");
+        check.checkPartitions(
+                partition -> isWritable(partition) && partition.isr().size() < partition.minIsrSize(),
+                "below min.insync.replicas, so writes are refused",
+                "Start the stopped brokers. Writes resume when a follower has caught up.");
+        check.checkPartitions(
+                partition -> isWritable(partition)
+                        && partition.isr().size() >= partition.minIsrSize()
+                        && partition.isr().size() < partition.replicas().size() - partition.addingReplicas().size(),
+                "under-replicated",
+                "Start or replace the stopped brokers. A running follower rejoins by itself.");
+        brokers.forEach(broker -> check.checkBroker(broker, nowMs));
+        return List.copyOf(check.problems);
+    }
+
+    private static boolean isWritable(PartitionEntry partition) {
+        return partition.leaderId() >= 0 && !partition.readOnly();
+    }
+
+    private void checkPartitions(Predicate<PartitionEntry> condition, String description, String action) {
+        List<String> names = topics.stream()
+                .flatMap(topic -> topic.partitions().stream()
+                        .map(ClusterStatus.Partition::metadata)
+                        .filter(condition)
+                        .map(partition -> topic.name() + "-" + partition.index()))
+                .toList();
+        if (!names.isEmpty()) {
+            String examples = String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_PARTITION_COUNT)));
+            problems.add(new Problem(
+                    "%d %s %s: %s%s".formatted(names.size(), names.size() == 1 ? "partition is" : "partitions are", description,
+                            examples, names.size() > MAX_LISTED_PARTITION_COUNT ? ", ..." : ""),
+                    action));
+        }
+    }
+
+    private void checkBroker(Broker broker, long nowMs) {
+        String name = "Broker " + broker.brokerId();
+        Usage usage = broker.usage();
+        if (usage == null) {
+            problems.add(new Problem(
+                    name + (broker.status() == BrokerRegistration.Status.ACTIVE ? " does not answer at " : " is down at ") + broker.address(),
+                    "Check its process and its log, and start it again; an empty data directory is allowed."));
+            return;
+        }
+        if (usage.uploadLagMs() >= ClusterStatus.UPLOAD_LAG_THRESHOLD_MS) {
+            problems.add(new Problem(
+                    "%s is %s behind with uploads (%s)".formatted(name, Units.formatDuration(usage.uploadLagMs()), Units.formatBytes(usage.uploadLagBytes())),
+                    "Check the store's errors and bandwidth. Nothing is deleted before its upload; producers are throttled before the disk is full."));
+        }
+        StoreError storeError = usage.lastStoreError();
+        if (storeError != null && nowMs - storeError.timeMs() < RECENT_ERROR_MS) {
+            problems.add(new Problem(
+                    "%s had a store error %s ago: %s".formatted(name, Units.formatDuration(Math.max(0, nowMs - storeError.timeMs())), storeError.message()),
+                    switch (storeError.reason()) {
+                        case ACCESS_DENIED -> "Check the broker's credentials and the bucket policy.";
+                        case NOT_FOUND -> "Check that the bucket exists, and run 'tierlog verify'.";
+                        case THROTTLED, TIMED_OUT, UNAVAILABLE -> "Requests are retried. If this lasts, check the store and the network.";
+                    }));
+        }
+        if (usage.damagedSegmentCount() > 0) {
+            problems.add(new Problem(
+                    "%s has %d damaged segments".formatted(name, usage.damagedSegmentCount()),
+                    "They are never served. Check the disk, and see the broker's log for the files."));
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.tierlog.cli.support;
+
+import java.net.SocketTimeoutException;
+
+
+import io.tierlog.common.RequestException;
+import io.tierlog.server.operator.OperatorClient;
+import io.tierlog.server.operator.OperatorRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.common.utils.Utils;
+
+/** A command that talks to a running cluster. */
+public abstract class ClientCommand extends BaseCommand {
+    private static final int REQUEST_TIMEOUT_MS = 10_000;
+    private static final int API_TIMEOUT_MS = 20_000;
+
+    @Option(
+            names = "--bootstrap-server",
+            order = 90,
+            paramLabel = "HOST:PORT[,...]",
+            description = "Brokers to connect to first. Default: ${DEFAULT-VALUE}.")
+    String bootstrapServers = "127.0.0.1:9092";
+
+    @Option(
+            names = "--command-config",
+            order = 91,
+            paramLabel = "FILE",
+            description = "A properties file of Kafka client settings, such as security settings and timeouts.")
+    @Nullable
+    Path commandConfigFile;
+
+    /** Returns a modifiable map of the settings that every Kafka client of this command shares. */
+    protected final Map<String, Object> createClientProperties() throws IOException {
+        for (String address : bootstrapServers.split(",", -1)) {
+            checkUsage(
+                    address.strip().matches(".+:\\d{1,5}"),
+                    "--bootstrap-server must be a comma-separated list of HOST:PORT, but is '" + bootstrapServers + "'");
+        }
+        Map<String, Object> properties = new HashMap<>();
+        if (commandConfigFile != null) {
+            properties.putAll(Utils.propsToStringMap(Utils.loadProps(commandConfigFile.toString())));
+        }
+        properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+        properties.putIfAbsent(CommonClientConfigs.CLIENT_ID_CONFIG, "tierlog-cli");
+        if (properties.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_TIMEOUT_MS) == null) {
+            properties.putIfAbsent(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, API_TIMEOUT_MS);
+        }
+        return properties;
+    }
+
+    protected final OperatorClient createOperatorClient() throws IOException {
+        return new OperatorClient(bootstrapServers, createClientProperties());
+    }
+
+    /** Fails at once if no broker answers; the stock client alone would retry until its timeout and not say why. */
+    protected final Admin createAdmin() throws IOException {
+        OperatorClient client = createOperatorClient();
+        try {
+            client.sendRequest(new OperatorRequest.DescribeCluster());
+        } catch (RequestException | SocketTimeoutException _) {
+            // A broker accepted the connection. The command's own requests may need fewer permissions.
+        }
+        return Admin.create(createClientProperties());
+    }
+}
