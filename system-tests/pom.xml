@@ -17,5 +17,26 @@
       <groupId>io.tierlog</groupId>
       <artifactId>tierlog-benchmark</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Each test class runs a cluster of seven JVMs: one class at a time per four cores. -->
+          <forkCount>0.25C</forkCount>
+          <argLine>${test.jvm.options} -Xmx2g</argLine>
+          <systemPropertyVariables>
+            <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

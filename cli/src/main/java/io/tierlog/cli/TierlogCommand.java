@@ -14,19 +14,19 @@ import io.tierlog.cli.operator.StatusCommand;
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.FailureMessages;
 import java.util.Objects;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine;
-
-import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The root command. To add a command, extend {@link ClientCommand} and list the class here. */
 @Command(
         name = "tierlog",
-        description = "A partitioned, replicated log that speaks the Kafka protocol and tiers to an S3-compatible store.",
+        description =
+                "A partitioned, replicated log that speaks the Kafka protocol and tiers to an S3-compatible store.",
         footer = "%nExit codes: 0 for success, 1 for a failure, 2 for wrong usage.",
         versionProvider = TierlogCommand.ManifestVersion.class,
         subcommands = {
@@ -45,7 +45,11 @@ import picocli.CommandLine.ScopeType;
 public final class TierlogCommand {
     private static final int USAGE_WIDTH = 110;
 
-    @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
     boolean helpRequested;
 
     @Option(names = "--version", versionHelp = true, description = "Show the version.")

@@ -258,7 +258,9 @@ class S3ObjectStoreFaultTest {
                     .matches(problem -> problem.severity() == BucketCheck.Severity.ERROR);
         }
         proxy.setRules(injectFault(Fault.RESET));
-        assertThat(BucketCheck.findProblems(store, "node")).singleElement().matches(problem -> problem.severity() == BucketCheck.Severity.WARNING);
+        assertThat(BucketCheck.findProblems(store, "node"))
+                .singleElement()
+                .matches(problem -> problem.severity() == BucketCheck.Severity.WARNING);
     }
 
     private CompletableFuture<Void> putContent() {

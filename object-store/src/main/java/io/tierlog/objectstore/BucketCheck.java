@@ -61,13 +61,15 @@ public final class BucketCheck {
         ByteBuffer range = ByteBuffer.allocate(CONTENT.length - 2);
         store.getRange(key, 1, range).join();
         if (!range.equals(ByteBuffer.wrap(CONTENT, 1, range.capacity()))) {
-            problems.add(new Problem(Severity.ERROR, "A ranged GET of key=" + key + " returned other bytes than were written"));
+            problems.add(new Problem(
+                    Severity.ERROR, "A ranged GET of key=" + key + " returned other bytes than were written"));
         }
     }
 
     private void checkConditionalWrite() {
         if (store.putObjectIfAbsent(key, ByteBuffer.wrap(CONTENT)).join()) {
-            problems.add(new Problem(Severity.WARNING,
+            problems.add(new Problem(
+                    Severity.WARNING,
                     "The store ignores If-None-Match on PUT; restore needs conditional writes to claim a generation"));
         }
     }
@@ -88,7 +90,8 @@ public final class BucketCheck {
 
     private void checkDeletion() {
         if (!store.deleteObjects(List.of(key)).join().isEmpty()) {
-            problems.add(new Problem(Severity.ERROR, "The store did not delete key=" + key + "; check the permission s3:DeleteObject"));
+            problems.add(new Problem(
+                    Severity.ERROR, "The store did not delete key=" + key + "; check the permission s3:DeleteObject"));
         }
     }
 
@@ -109,9 +112,13 @@ public final class BucketCheck {
     private static Problem describeFailure(String permission, Reason reason, String detail) {
         return switch (reason) {
             case ACCESS_DENIED ->
-                new Problem(Severity.ERROR, "The credentials are invalid or lack the permission " + permission + ": " + detail);
-            case NOT_FOUND -> new Problem(Severity.ERROR, "The bucket does not exist, or lost the probe object: " + detail);
-            case THROTTLED, TIMED_OUT, UNAVAILABLE -> new Problem(Severity.WARNING, "The store is unavailable: " + detail);
+                new Problem(
+                        Severity.ERROR,
+                        "The credentials are invalid or lack the permission " + permission + ": " + detail);
+            case NOT_FOUND ->
+                new Problem(Severity.ERROR, "The bucket does not exist, or lost the probe object: " + detail);
+            case THROTTLED, TIMED_OUT, UNAVAILABLE ->
+                new Problem(Severity.WARNING, "The store is unavailable: " + detail);
         };
     }
 }

@@ -2,6 +2,9 @@ package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,10 +24,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
-
 @Command(name = "consume", description = "Print a topic's records, from either tier, up to its current end.")
 @SuppressWarnings("NullAway.Init")
 public final class ConsumeCommand extends ClientCommand {
@@ -34,13 +33,22 @@ public final class ConsumeCommand extends ClientCommand {
     String topic;
 
     @Option(names = "--partition", paramLabel = "N", description = "Only this partition.")
-    @Nullable Integer partitionIndex;
+    @Nullable
+    Integer partitionIndex;
 
-    @Option(names = "--from", paramLabel = "POSITION", converter = StartPosition.Converter.class, description = StartPosition.SYNTAX + ". Default: earliest.")
+    @Option(
+            names = "--from",
+            paramLabel = "POSITION",
+            converter = StartPosition.Converter.class,
+            description = StartPosition.SYNTAX + ". Default: earliest.")
     StartPosition position = StartPosition.parsePosition("earliest");
 
-    @Option(names = "--group", paramLabel = "NAME", description = "Start at this group's committed offsets, where it has any, and commit what is printed.")
-    @Nullable String group;
+    @Option(
+            names = "--group",
+            paramLabel = "NAME",
+            description = "Start at this group's committed offsets, where it has any, and commit what is printed.")
+    @Nullable
+    String group;
 
     @Option(names = "--follow", description = "Keep waiting for new records.")
     boolean follow;
@@ -49,18 +57,25 @@ public final class ConsumeCommand extends ClientCommand {
     long maxRecordCount = Long.MAX_VALUE;
 
     @Option(names = "--key-separator", paramLabel = "TEXT", description = "Print the key and TEXT before each value.")
-    @Nullable String keySeparator;
+    @Nullable
+    String keySeparator;
 
     @Option(names = "--print-positions", description = "Print the partition, offset and timestamp before each record.")
     boolean printPositions;
 
-    @Option(names = "--timeout-seconds", paramLabel = "N", description = "Without --follow, fail if existing records do not arrive for this long. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--timeout-seconds",
+            paramLabel = "N",
+            description =
+                    "Without --follow, fail if existing records do not arrive for this long. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 120;
 
     @Override
     protected void runCommand() throws Exception {
         checkUsage(maxRecordCount > 0, "--max-records must be positive, but is " + maxRecordCount);
-        checkUsage(!(follow && isJsonRequested()) || maxRecordCount < Long.MAX_VALUE, "--json with --follow needs --max-records, so that the document ends");
+        checkUsage(
+                !(follow && isJsonRequested()) || maxRecordCount < Long.MAX_VALUE,
+                "--json with --follow needs --max-records, so that the document ends");
         Map<String, Object> properties = createClientProperties();
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         // Records that expire during the read must cause an error, not a silent skip.
@@ -71,7 +86,8 @@ public final class ConsumeCommand extends ClientCommand {
             properties.put(ConsumerConfig.GROUP_ID_CONFIG, group);
         }
         try (Admin admin = createAdmin();
-                var consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+                var consumer =
+                        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             List<TopicPartition> partitions = PartitionOffsets.listPartitions(admin, topic, partitionIndex);
             consumer.assign(partitions);
             position.resolveOffsets(admin, partitions).forEach(consumer::seek);
@@ -94,7 +110,9 @@ public final class ConsumeCommand extends ClientCommand {
         }
     }
 
-    private void printRecords(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, RecordPrinter printer) throws IOException {
+    private void printRecords(
+            KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, RecordPrinter printer)
+            throws IOException {
         long printedCount = 0;
         long lastProgressNanos = System.nanoTime();
         while (printedCount < maxRecordCount && pauseFinishedPartitions(consumer, endOffsets)) {
@@ -114,7 +132,8 @@ public final class ConsumeCommand extends ClientCommand {
                 }
                 lastProgressNanos = System.nanoTime();
             } else if (!follow && System.nanoTime() - lastProgressNanos > TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
-                throw new CommandException("No record of %s arrived for %d s; check 'tierlog status'".formatted(endOffsets.keySet(), timeoutSeconds));
+                throw new CommandException("No record of %s arrived for %d s; check 'tierlog status'"
+                        .formatted(endOffsets.keySet(), timeoutSeconds));
             }
         }
     }

@@ -1,8 +1,5 @@
 package io.tierlog.cli.client;
 
-import org.apache.kafka.common.errors.UnknownMemberIdException;
-
-
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
@@ -23,12 +20,12 @@ import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-
-import org.apache.kafka.common.GroupState;
 
 @Command(
         name = "group",
@@ -40,7 +37,10 @@ public final class GroupCommand {
 
     @Command(name = "list", description = "List the consumer groups.")
     static final class ListGroups extends ClientCommand {
-        record Group(String group, @Nullable String type, @Nullable String state) {}
+        record Group(
+                String group,
+                @Nullable String type,
+                @Nullable String state) {}
 
         @Override
         protected void runCommand() throws Exception {
@@ -64,41 +64,71 @@ public final class GroupCommand {
         @Option(names = "--group", required = true, paramLabel = "NAME", description = "The group.")
         String group;
 
-        record Partition(String topic, int index, @Nullable Long committedOffset, long endOffset, @Nullable Long lag, @Nullable String member) {}
+        record Partition(
+                String topic,
+                int index,
+                @Nullable Long committedOffset,
+                long endOffset,
+                @Nullable Long lag,
+                @Nullable String member) {}
 
         record Result(String group, String state, int memberCount, List<Partition> partitions) {}
 
         @Override
         protected void runCommand() throws Exception {
             try (Admin admin = createAdmin()) {
-                ConsumerGroupDescription description = Objects.requireNonNull(admin.describeConsumerGroups(List.of(group)).all().get().get(group));
+                ConsumerGroupDescription description = Objects.requireNonNull(
+                        admin.describeConsumerGroups(List.of(group)).all().get().get(group));
                 if (description.groupState() == GroupState.DEAD) {
                     throw new CommandException("The group " + group + " does not exist");
                 }
                 List<Partition> partitions = describePartitions(admin, description.members());
                 TextTable table = new TextTable("TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER");
                 partitions.forEach(partition -> table.addRow(
-                        partition.topic(), partition.index(), partition.committedOffset(), partition.endOffset(), partition.lag(), partition.member()));
-                Result result = new Result(group, description.groupState().toString(), description.members().size(), partitions);
-                printResult(result, "State: %s\nMembers: %d\n\n%s".formatted(result.state(), result.memberCount(), table));
+                        partition.topic(),
+                        partition.index(),
+                        partition.committedOffset(),
+                        partition.endOffset(),
+                        partition.lag(),
+                        partition.member()));
+                Result result = new Result(
+                        group,
+                        description.groupState().toString(),
+                        description.members().size(),
+                        partitions);
+                printResult(
+                        result, "State: %s\nMembers: %d\n\n%s".formatted(result.state(), result.memberCount(), table));
             }
         }
 
-        private List<Partition> describePartitions(Admin admin, Collection<MemberDescription> members) throws ExecutionException, InterruptedException {
-            Map<TopicPartition, OffsetAndMetadata> commits = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
+        private List<Partition> describePartitions(Admin admin, Collection<MemberDescription> members)
+                throws ExecutionException, InterruptedException {
+            Map<TopicPartition, OffsetAndMetadata> commits = admin.listConsumerGroupOffsets(group)
+                    .partitionsToOffsetAndMetadata()
+                    .get();
             Map<TopicPartition, String> owners = new HashMap<>();
-            members.forEach(member -> member.assignment().topicPartitions()
+            members.forEach(member -> member.assignment()
+                    .topicPartitions()
                     .forEach(partition -> owners.put(partition, member.clientId() + " " + member.host())));
-            Set<TopicPartition> groupPartitions = new TreeSet<>(Comparator.comparing(TopicPartition::topic).thenComparing(TopicPartition::partition));
+            Set<TopicPartition> groupPartitions =
+                    new TreeSet<>(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
             groupPartitions.addAll(commits.keySet());
             groupPartitions.addAll(owners.keySet());
             List<Partition> partitions = new ArrayList<>();
-            PartitionOffsets.listOffsets(admin, groupPartitions, OffsetSpec.latest()).forEach((partition, endOffset) -> {
-                Optional<Long> committedOffset = Optional.ofNullable(commits.get(partition)).map(OffsetAndMetadata::offset);
-                partitions.add(new Partition(
-                        partition.topic(), partition.partition(), committedOffset.orElse(null), endOffset,
-                        committedOffset.map(offset -> endOffset - offset).orElse(null), owners.get(partition)));
-            });
+            PartitionOffsets.listOffsets(admin, groupPartitions, OffsetSpec.latest())
+                    .forEach((partition, endOffset) -> {
+                        Optional<Long> committedOffset =
+                                Optional.ofNullable(commits.get(partition)).map(OffsetAndMetadata::offset);
+                        partitions.add(new Partition(
+                                partition.topic(),
+                                partition.partition(),
+                                committedOffset.orElse(null),
+                                endOffset,
+                                committedOffset
+                                        .map(offset -> endOffset - offset)
+                                        .orElse(null),
+                                owners.get(partition)));
+                    });
             return partitions;
         }
     }
@@ -112,15 +142,21 @@ public final class GroupCommand {
         String topic;
 
         @Option(names = "--partition", paramLabel = "N", description = "Only this partition.")
-        @Nullable Integer partitionIndex;
+        @Nullable
+        Integer partitionIndex;
 
-        @Option(names = "--to", required = true, paramLabel = "POSITION", converter = StartPosition.Converter.class, description = StartPosition.SYNTAX + ".")
+        @Option(
+                names = "--to",
+                required = true,
+                paramLabel = "POSITION",
+                converter = StartPosition.Converter.class,
+                description = StartPosition.SYNTAX + ".")
         StartPosition position;
 
         @Option(names = "--dry-run", description = "Show the new offsets without committing them.")
         boolean dryRun;
 
-        record Result(String group, String topic, boolean committed, Map<Integer, Long> offsets) {}
+        record NewOffsets(String group, String topic, boolean committed, Map<Integer, Long> offsets) {}
 
         @Override
         protected void runCommand() throws Exception {
@@ -128,19 +164,23 @@ public final class GroupCommand {
                 Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
                 Map<Integer, Long> offsets = new TreeMap<>();
                 TextTable table = new TextTable("PARTITION", "NEW OFFSET");
-                position.resolveOffsets(admin, PartitionOffsets.listPartitions(admin, topic, partitionIndex)).forEach((partition, offset) -> {
-                    commits.put(partition, new OffsetAndMetadata(offset));
-                    offsets.put(partition.partition(), offset);
-                    table.addRow(partition.partition(), offset);
-                });
+                position.resolveOffsets(admin, PartitionOffsets.listPartitions(admin, topic, partitionIndex))
+                        .forEach((partition, offset) -> {
+                            commits.put(partition, new OffsetAndMetadata(offset));
+                            offsets.put(partition.partition(), offset);
+                            table.addRow(partition.partition(), offset);
+                        });
                 if (!dryRun) {
                     commitOffsets(admin, commits);
                 }
-                printResult(new Result(group, topic, !dryRun, offsets), table + (dryRun ? "Dry run: nothing was committed" : ""));
+                printResult(
+                        new NewOffsets(group, topic, !dryRun, offsets),
+                        table + (dryRun ? "Dry run: nothing was committed" : ""));
             }
         }
 
-        private void commitOffsets(Admin admin, Map<TopicPartition, OffsetAndMetadata> commits) throws ExecutionException, InterruptedException {
+        private void commitOffsets(Admin admin, Map<TopicPartition, OffsetAndMetadata> commits)
+                throws ExecutionException, InterruptedException {
             try {
                 admin.alterConsumerGroupOffsets(group, commits).all().get();
             } catch (ExecutionException failure) {

@@ -13,9 +13,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 
 /** Look-ups of partitions and offsets that several commands share. */
 public final class PartitionOffsets {
@@ -23,7 +22,8 @@ public final class PartitionOffsets {
 
     static TopicDescription describeTopic(Admin admin, String topic) throws ExecutionException, InterruptedException {
         try {
-            return Objects.requireNonNull(admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic));
+            return Objects.requireNonNull(
+                    admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic));
         } catch (ExecutionException failure) {
             if (failure.getCause() instanceof UnknownTopicOrPartitionException) {
                 throw new CommandException("The topic " + topic + " does not exist; 'tierlog topic create' creates it");
@@ -37,18 +37,23 @@ public final class PartitionOffsets {
             throws ExecutionException, InterruptedException {
         int partitionCount = describeTopic(admin, topic).partitions().size();
         if (partitionIndex == null) {
-            return IntStream.range(0, partitionCount).mapToObj(index -> new TopicPartition(topic, index)).toList();
+            return IntStream.range(0, partitionCount)
+                    .mapToObj(index -> new TopicPartition(topic, index))
+                    .toList();
         }
         if (partitionIndex < 0 || partitionIndex >= partitionCount) {
-            throw new CommandException("--partition is %d, but the topic %s has the partitions 0 to %d".formatted(partitionIndex, topic, partitionCount - 1));
+            throw new CommandException("--partition is %d, but the topic %s has the partitions 0 to %d"
+                    .formatted(partitionIndex, topic, partitionCount - 1));
         }
         return List.of(new TopicPartition(topic, partitionIndex));
     }
 
     /** Returns the offsets in the order of {@code partitions}; -1 where no record is at or after a given time. */
-    public static Map<TopicPartition, Long> listOffsets(Admin admin, Collection<TopicPartition> partitions, OffsetSpec spec)
+    public static Map<TopicPartition, Long> listOffsets(
+            Admin admin, Collection<TopicPartition> partitions, OffsetSpec spec)
             throws ExecutionException, InterruptedException {
-        var result = admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)));
+        var result =
+                admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)));
         Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
         for (TopicPartition partition : partitions) {
             offsets.put(partition, result.partitionResult(partition).get().offset());

@@ -1,11 +1,11 @@
 package io.tierlog.cli.client;
 
-import java.nio.charset.Charset;
-
-
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
-
 @Command(name = "produce", description = "Write each line of stdin as one record, with acks=all.")
 @SuppressWarnings("NullAway.Init")
 public final class ProduceCommand extends ClientCommand {
@@ -30,11 +27,19 @@ public final class ProduceCommand extends ClientCommand {
     @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The topic.")
     String topic;
 
-    @Option(names = "--partition", paramLabel = "N", description = "Write to this partition. Default: chosen by the key.")
-    @Nullable Integer partitionIndex;
+    @Option(
+            names = "--partition",
+            paramLabel = "N",
+            description = "Write to this partition. Default: chosen by the key.")
+    @Nullable
+    Integer partitionIndex;
 
-    @Option(names = "--key-separator", paramLabel = "TEXT", description = "Each line is the key, TEXT and the value. Default: no key.")
-    @Nullable String keySeparator;
+    @Option(
+            names = "--key-separator",
+            paramLabel = "TEXT",
+            description = "Each line is the key, TEXT and the value. Default: no key.")
+    @Nullable
+    String keySeparator;
 
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final AtomicReference<String> firstFailure = new AtomicReference<>();
@@ -46,16 +51,20 @@ public final class ProduceCommand extends ClientCommand {
             PartitionOffsets.listPartitions(admin, topic, partitionIndex);
         }
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, RAW_BYTES));
-        try (var producer = new KafkaProducer<>(createClientProperties(), new ByteArraySerializer(), new ByteArraySerializer())) {
+        try (var producer =
+                new KafkaProducer<>(createClientProperties(), new ByteArraySerializer(), new ByteArraySerializer())) {
             String line;
             for (long lineNumber = 1; firstFailure.get() == null && (line = input.readLine()) != null; lineNumber++) {
                 sendLine(producer, line, lineNumber);
             }
         }
         if (firstFailure.get() != null) {
-            throw new CommandException("%s (%d records were acknowledged)".formatted(firstFailure.get(), acknowledgedCount.get()));
+            throw new CommandException(
+                    "%s (%d records were acknowledged)".formatted(firstFailure.get(), acknowledgedCount.get()));
         }
-        printResult(Map.of("recordCount", acknowledgedCount.get()), "Wrote %d records to %s".formatted(acknowledgedCount.get(), topic));
+        printResult(
+                Map.of("recordCount", acknowledgedCount.get()),
+                "Wrote %d records to %s".formatted(acknowledgedCount.get(), topic));
     }
 
     private void sendLine(KafkaProducer<byte[], byte[]> producer, String line, long lineNumber) {
@@ -65,7 +74,8 @@ public final class ProduceCommand extends ClientCommand {
             String rawSeparator = new String(keySeparator.getBytes(StandardCharsets.UTF_8), RAW_BYTES);
             int separatorIndex = line.indexOf(rawSeparator);
             if (separatorIndex < 0) {
-                firstFailure.compareAndSet(null, "Line %d lacks the key separator '%s'".formatted(lineNumber, keySeparator));
+                firstFailure.compareAndSet(
+                        null, "Line %d lacks the key separator '%s'".formatted(lineNumber, keySeparator));
                 return;
             }
             key = line.substring(0, separatorIndex).getBytes(RAW_BYTES);
@@ -75,7 +85,8 @@ public final class ProduceCommand extends ClientCommand {
             if (failure == null) {
                 acknowledgedCount.incrementAndGet();
             } else {
-                firstFailure.compareAndSet(null, "Line %d failed: %s".formatted(lineNumber, FailureMessages.describeFailure(failure)));
+                firstFailure.compareAndSet(
+                        null, "Line %d failed: %s".formatted(lineNumber, FailureMessages.describeFailure(failure)));
             }
         });
     }

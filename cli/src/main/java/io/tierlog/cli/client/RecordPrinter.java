@@ -1,17 +1,16 @@
 package io.tierlog.cli.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.OutputStream;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** Streams records as lines of unchanged bytes, or as one JSON array with keys and values decoded as UTF-8. */
 final class RecordPrinter implements Closeable {
@@ -20,7 +19,8 @@ final class RecordPrinter implements Closeable {
     private final @Nullable String keySeparator;
     private final boolean printPositions;
 
-    RecordPrinter(OutputStream output, boolean useJson, @Nullable String keySeparator, boolean printPositions) throws IOException {
+    RecordPrinter(OutputStream output, boolean useJson, @Nullable String keySeparator, boolean printPositions)
+            throws IOException {
         this.output = output;
         this.keySeparator = keySeparator;
         this.printPositions = printPositions;
@@ -36,7 +36,8 @@ final class RecordPrinter implements Closeable {
             return;
         }
         if (printPositions) {
-            printText(record.partition() + "\t" + record.offset() + "\t" + Instant.ofEpochMilli(record.timestamp()) + "\t");
+            printText(record.partition() + "\t" + record.offset() + "\t" + Instant.ofEpochMilli(record.timestamp())
+                    + "\t");
         }
         if (keySeparator != null) {
             output.write(Objects.requireNonNullElse(record.key(), new byte[0]));

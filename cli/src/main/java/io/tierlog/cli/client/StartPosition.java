@@ -1,6 +1,8 @@
 package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.CommandException;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,9 +12,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
-
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 
 /** A position in each partition: {@code offset} if it is not null, otherwise the offset that {@code spec} selects. */
 record StartPosition(OffsetSpec spec, @Nullable Long offset) {
@@ -30,7 +29,8 @@ record StartPosition(OffsetSpec spec, @Nullable Long offset) {
         }
         try {
             // Negative timestamps have special meanings in ListOffsets.
-            long timestampMs = Math.max(0, OffsetDateTime.parse(text).toInstant().toEpochMilli());
+            long timestampMs =
+                    Math.max(0, OffsetDateTime.parse(text).toInstant().toEpochMilli());
             return new StartPosition(OffsetSpec.forTimestamp(timestampMs), null);
         } catch (DateTimeParseException _) {
             throw new CommandLine.TypeConversionException("'" + text + "' is not " + SYNTAX);

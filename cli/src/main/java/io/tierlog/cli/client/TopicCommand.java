@@ -29,8 +29,11 @@ import picocli.CommandLine.Option;
         name = "topic",
         description = "Create, list, describe, alter or delete topics.",
         subcommands = {
-            TopicCommand.Create.class, TopicCommand.ListNames.class, TopicCommand.Describe.class,
-            TopicCommand.Alter.class, TopicCommand.Delete.class
+            TopicCommand.Create.class,
+            TopicCommand.ListNames.class,
+            TopicCommand.Describe.class,
+            TopicCommand.Alter.class,
+            TopicCommand.Delete.class
         })
 @SuppressWarnings("NullAway.Init")
 public final class TopicCommand {
@@ -48,24 +51,38 @@ public final class TopicCommand {
     @Command(name = "create", description = "Create a topic.")
     static final class Create extends SingleTopicCommand {
         @Option(names = "--partitions", order = 1, paramLabel = "N", description = "Default: the cluster's.")
-        @Nullable Integer partitionCount;
+        @Nullable
+        Integer partitionCount;
 
         @Option(names = "--replication-factor", order = 2, paramLabel = "N", description = "Default: the cluster's.")
-        @Nullable Short replicationFactor;
+        @Nullable
+        Short replicationFactor;
 
-        @Option(names = "--config", order = 3, paramLabel = "KEY=VALUE", description = "A topic setting, such as retention.ms.")
+        @Option(
+                names = "--config",
+                order = 3,
+                paramLabel = "KEY=VALUE",
+                description = "A topic setting, such as retention.ms.")
         Map<String, String> settings = new LinkedHashMap<>();
 
         @Override
         protected void runCommand() throws Exception {
             try (Admin admin = createAdmin()) {
                 var result = admin.createTopics(List.of(
-                        new NewTopic(topic, Optional.ofNullable(partitionCount), Optional.ofNullable(replicationFactor)).configs(settings)));
+                        new NewTopic(topic, Optional.ofNullable(partitionCount), Optional.ofNullable(replicationFactor))
+                                .configs(settings)));
                 int createdPartitionCount = result.numPartitions(topic).get();
                 int replicaCount = result.replicationFactor(topic).get();
                 printResult(
-                        Map.of("topic", topic, "partitionCount", createdPartitionCount, "replicationFactor", replicaCount),
-                        "Created %s: partitions=%d, replication factor=%d".formatted(topic, createdPartitionCount, replicaCount));
+                        Map.of(
+                                "topic",
+                                topic,
+                                "partitionCount",
+                                createdPartitionCount,
+                                "replicationFactor",
+                                replicaCount),
+                        "Created %s: partitions=%d, replication factor=%d"
+                                .formatted(topic, createdPartitionCount, replicaCount));
             }
         }
     }
@@ -81,7 +98,9 @@ public final class TopicCommand {
         }
     }
 
-    @Command(name = "describe", description = "Show a topic's explicit settings, and each partition's replicas and offsets.")
+    @Command(
+            name = "describe",
+            description = "Show a topic's explicit settings, and each partition's replicas and offsets.")
     static final class Describe extends SingleTopicCommand {
         /** The offsets are null without a leader; {@code remoteEndOffset} and {@code endOffset} are exclusive. */
         record Partition(
@@ -100,16 +119,28 @@ public final class TopicCommand {
         protected void runCommand() throws Exception {
             try (Admin admin = createAdmin()) {
                 Result result = describeTopic(admin);
-                TextTable table = new TextTable("PARTITION", "LEADER", "REPLICAS", "ISR", "START", "LOCAL START", "REMOTE END", "END");
-                result.partitions().forEach(partition -> table.addRow(
-                        partition.index(), partition.leaderId(), partition.replicas(), partition.isr(), partition.startOffset(),
-                        partition.localStartOffset(), partition.remoteEndOffset(), partition.endOffset()));
-                printResult(result, "Topic: %s\nSettings: %s\n\n%s".formatted(topic, result.settings().isEmpty() ? "defaults" : result.settings(), table));
+                TextTable table = new TextTable(
+                        "PARTITION", "LEADER", "REPLICAS", "ISR", "START", "LOCAL START", "REMOTE END", "END");
+                result.partitions()
+                        .forEach(partition -> table.addRow(
+                                partition.index(),
+                                partition.leaderId(),
+                                partition.replicas(),
+                                partition.isr(),
+                                partition.startOffset(),
+                                partition.localStartOffset(),
+                                partition.remoteEndOffset(),
+                                partition.endOffset()));
+                printResult(
+                        result,
+                        "Topic: %s\nSettings: %s\n\n%s"
+                                .formatted(topic, result.settings().isEmpty() ? "defaults" : result.settings(), table));
             }
         }
 
         private Result describeTopic(Admin admin) throws ExecutionException, InterruptedException {
-            List<TopicPartitionInfo> infos = PartitionOffsets.describeTopic(admin, topic).partitions();
+            List<TopicPartitionInfo> infos =
+                    PartitionOffsets.describeTopic(admin, topic).partitions();
             List<TopicPartition> onlinePartitions = infos.stream()
                     .filter(info -> info.leader() != null && !info.leader().isEmpty())
                     .map(info -> new TopicPartition(topic, info.partition()))
@@ -124,10 +155,15 @@ public final class TopicCommand {
                 TopicPartition partition = new TopicPartition(topic, info.partition());
                 partitions.add(new Partition(
                         info.partition(),
-                        endOffsets.containsKey(partition) ? Integer.valueOf(info.leader().id()) : null,
+                        endOffsets.containsKey(partition)
+                                ? Integer.valueOf(info.leader().id())
+                                : null,
                         info.replicas().stream().map(Node::id).toList(),
                         info.isr().stream().map(Node::id).toList(),
-                        startOffsets.get(partition), localStartOffsets.get(partition), remoteEndOffsets.get(partition), endOffsets.get(partition)));
+                        startOffsets.get(partition),
+                        localStartOffsets.get(partition),
+                        remoteEndOffsets.get(partition),
+                        endOffsets.get(partition)));
             }
             Map<String, String> settings = new TreeMap<>();
             admin.describeConfigs(List.of(getConfigResource())).all().get().values().stream()
@@ -143,24 +179,39 @@ public final class TopicCommand {
         @Option(names = "--config", order = 1, paramLabel = "KEY=VALUE", description = "A setting to change.")
         Map<String, String> settings = new LinkedHashMap<>();
 
-        @Option(names = "--delete-config", order = 2, paramLabel = "KEY", description = "A setting to return to its default.")
+        @Option(
+                names = "--delete-config",
+                order = 2,
+                paramLabel = "KEY",
+                description = "A setting to return to its default.")
         List<String> deletedSettings = new ArrayList<>();
 
-        @Option(names = "--partitions", order = 3, paramLabel = "N", description = "The new, larger partition count. Keys then map to other partitions.")
-        @Nullable Integer partitionCount;
+        @Option(
+                names = "--partitions",
+                order = 3,
+                paramLabel = "N",
+                description = "The new, larger partition count. Keys then map to other partitions.")
+        @Nullable
+        Integer partitionCount;
 
         @Override
         protected void runCommand() throws Exception {
             List<AlterConfigOp> changes = new ArrayList<>();
-            settings.forEach((key, value) -> changes.add(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET)));
-            deletedSettings.forEach(key -> changes.add(new AlterConfigOp(new ConfigEntry(key, null), AlterConfigOp.OpType.DELETE)));
+            settings.forEach((key, value) ->
+                    changes.add(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET)));
+            deletedSettings.forEach(
+                    key -> changes.add(new AlterConfigOp(new ConfigEntry(key, null), AlterConfigOp.OpType.DELETE)));
             checkUsage(!changes.isEmpty() || partitionCount != null, "Give --config, --delete-config or --partitions");
             try (Admin admin = createAdmin()) {
                 if (!changes.isEmpty()) {
-                    admin.incrementalAlterConfigs(Map.of(getConfigResource(), changes)).all().get();
+                    admin.incrementalAlterConfigs(Map.of(getConfigResource(), changes))
+                            .all()
+                            .get();
                 }
                 if (partitionCount != null) {
-                    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount))).all().get();
+                    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount)))
+                            .all()
+                            .get();
                 }
                 printResult(Map.of("topic", topic), "Altered " + topic);
             }

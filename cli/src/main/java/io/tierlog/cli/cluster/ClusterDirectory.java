@@ -3,16 +3,17 @@ package io.tierlog.cli.cluster;
 import io.tierlog.cli.node.NodeProcesses;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.ParallelCalls;
+import io.tierlog.common.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 
 /** The directory of a local cluster: its saved layout and one {@link NodeDirectory} per process. */
 public final class ClusterDirectory {
@@ -59,21 +60,25 @@ public final class ClusterDirectory {
                     .toList();
             for (NodeDirectory node : nodes) {
                 if (newCluster && node.hasData()) {
-                    throw new CommandException("%s holds data, but %s is missing. Use an empty directory for a new cluster."
-                            .formatted(node.getDataDirectory(), getLayoutFile(path)));
+                    throw new CommandException(
+                            "%s holds data, but %s is missing. Use an empty directory for a new cluster."
+                                    .formatted(node.getDataDirectory(), getLayoutFile(path)));
                 }
             }
             for (NodeDirectory node : nodes) {
                 if (newCluster || !Files.exists(node.getConfigFile())) {
                     node.updateConfig(inheritSettings(layout, node, nodes));
                 }
-                if (!settings.isEmpty()) {
-                    node.updateConfig(settings);
-                }
+                // The path is written each time, so that a copy of the cluster directory never uses the original's
+                // data.
+                Map<String, String> nodeSettings = new HashMap<>(settings);
+                nodeSettings.put("data.directory", node.getDataDirectory().toString());
+                node.updateConfig(nodeSettings);
             }
             if (newCluster) {
                 ParallelCalls.applyToAll(layout.listNodes(NodeName.Kind.CONTROLLER), controller -> {
-                    NodeProcesses.formatController(NodeConfig.load(getNode(controller).getConfigFile(), Map.of()));
+                    NodeProcesses.formatController(
+                            NodeConfig.load(getNode(controller).getConfigFile()));
                     return controller;
                 });
             }
@@ -83,7 +88,8 @@ public final class ClusterDirectory {
 
     /** Excludes other processes that start or stop nodes of this cluster. The threads of one JVM must not overlap. */
     Closeable acquireLock() throws IOException {
-        FileChannel channel = FileChannel.open(path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel =
+                FileChannel.open(path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             channel.lock();
         } catch (IOException | RuntimeException failure) {
@@ -94,8 +100,8 @@ public final class ClusterDirectory {
     }
 
     /** A node that is added later, or whose directory was erased, gets the earlier {@code --set} values of a peer. */
-    private static Map<String, String> inheritSettings(ClusterLayout layout, NodeDirectory node, List<NodeDirectory> peers)
-            throws IOException {
+    private static Map<String, String> inheritSettings(
+            ClusterLayout layout, NodeDirectory node, List<NodeDirectory> peers) throws IOException {
         Map<String, String> settings = new TreeMap<>();
         for (NodeDirectory peer : peers) {
             if (Files.exists(peer.getConfigFile())) {

@@ -1,8 +1,8 @@
 package io.tierlog.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-
-
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tierlog.common.Endpoint;
 import java.io.IOException;
 import java.net.URI;
@@ -16,9 +16,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 
 /**
  * The nodes and ports of a local cluster, saved as {@code cluster.json}. Relative to {@code basePort}, broker N uses
@@ -63,7 +60,9 @@ public record ClusterLayout(
     public List<NodeName> listNodes() {
         List<NodeName> nodes = new ArrayList<>();
         IntStream.rangeClosed(1, brokerCount).mapToObj(NodeName::nameBroker).forEach(nodes::add);
-        IntStream.rangeClosed(1, controllerCount).mapToObj(NodeName::nameController).forEach(nodes::add);
+        IntStream.rangeClosed(1, controllerCount)
+                .mapToObj(NodeName::nameController)
+                .forEach(nodes::add);
         if (s3Endpoint == null) {
             nodes.add(NodeName.STORE);
         }
@@ -111,7 +110,7 @@ public record ClusterLayout(
         SortedMap<String, String> settings = new TreeMap<>();
         settings.put("role", node.kind().name().toLowerCase(Locale.ROOT));
         settings.put("node.id", Integer.toString(node.id()));
-        settings.put("data.directory", NodeDirectory.DATA_DIRECTORY);
+
         settings.put(
                 "controllers",
                 listNodes(NodeName.Kind.CONTROLLER).stream()

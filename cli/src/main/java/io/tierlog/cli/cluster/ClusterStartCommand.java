@@ -1,9 +1,12 @@
 package io.tierlog.cli.cluster;
 
+import io.tierlog.cli.cluster.NodeName.Kind;
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.config.ConfigException;
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3Config;
@@ -19,8 +22,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-
-import io.tierlog.cli.cluster.NodeName.Kind;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 
 @Command(
@@ -35,34 +36,69 @@ final class ClusterStartCommand extends BaseCommand {
     private static final List<String> RESERVED_SETTINGS = List.of(
             "role", "node.id", "data.directory", "controllers", "listen.address", "replication.port", "http.port");
 
-    @Option(names = "--directory", required = true, paramLabel = "DIR", description = "Holds each node's settings, log and data.")
+    @Option(
+            names = "--directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "Holds each node's settings, log and data.")
     Path path;
 
-    @Option(names = "--brokers", paramLabel = "N", description = "Default: 3. A larger number adds brokers to an existing cluster.")
-    @Nullable Integer brokerCount;
+    @Option(
+            names = "--brokers",
+            paramLabel = "N",
+            description = "Default: 3. A larger number adds brokers to an existing cluster.")
+    @Nullable
+    Integer brokerCount;
 
     @Option(names = "--controllers", paramLabel = "N", description = "Default: 3.")
-    @Nullable Integer controllerCount;
+    @Nullable
+    Integer controllerCount;
 
-    @Option(names = "--base-port", paramLabel = "PORT", description = "Broker N listens on PORT + N - 1; all ports are below PORT + 200. Default: 9092.")
-    @Nullable Integer basePort;
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "Broker N listens on PORT + N - 1; all ports are below PORT + 200. Default: 9092.")
+    @Nullable
+    Integer basePort;
 
-    @Option(names = "--s3-endpoint", paramLabel = "URL", description = "Use this S3 service instead of a local store in DIR/object-store, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.")
-    @Nullable URI s3Endpoint;
+    @Option(
+            names = "--s3-endpoint",
+            paramLabel = "URL",
+            description =
+                    "Use this S3 service instead of a local store in DIR/object-store, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.")
+    @Nullable
+    URI s3Endpoint;
 
     @Option(names = "--s3-bucket", paramLabel = "NAME", description = "An existing bucket at --s3-endpoint.")
-    @Nullable String s3Bucket;
+    @Nullable
+    String s3Bucket;
 
-    @Option(names = "--broker-cpus", split = ",", paramLabel = "CPUS", description = "Pin each broker, for example 0-1,2-3,4-5. Applies to later starts too.")
-    @Nullable List<String> brokerCpus;
+    @Option(
+            names = "--broker-cpus",
+            split = ",",
+            paramLabel = "CPUS",
+            description = "Pin each broker, for example 0-1,2-3,4-5. Applies to later starts too.")
+    @Nullable
+    List<String> brokerCpus;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Add a setting to every node.properties. A running node reads it at its next start.")
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "Add a setting to every node.properties. A running node reads it at its next start.")
     Map<String, String> settings = new LinkedHashMap<>();
 
-    @Option(names = "--node", paramLabel = "NAME", converter = NodeName.Converter.class, description = "Start only broker-N, controller-N or store.")
-    @Nullable NodeName node;
+    @Option(
+            names = "--node",
+            paramLabel = "NAME",
+            converter = NodeName.Converter.class,
+            description = "Start only broker-N, controller-N or store.")
+    @Nullable
+    NodeName node;
 
-    @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for the nodes. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--timeout-seconds",
+            paramLabel = "N",
+            description = "How long to wait for the nodes. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 120;
 
     record Result(String bootstrapServers, String directory, URI storeEndpoint, String bucket) {}
@@ -75,18 +111,34 @@ final class ClusterStartCommand extends BaseCommand {
         if (newCluster) {
             checkNewCluster(layout);
         }
-        checkUsage(node == null || layout.listNodes().contains(node), "--node " + node + " is not one of " + layout.listNodes());
+        checkUsage(
+                node == null || layout.listNodes().contains(node),
+                "--node " + node + " is not one of " + layout.listNodes());
         ClusterDirectory directory = new ClusterDirectory(path);
         directory.configureCluster(layout, settings);
-        if (node == null && layout.listNodes(Kind.CONTROLLER).stream().noneMatch(name -> directory.getNode(name).hasData())) {
-            throw new CommandException("The data of every controller is erased. 'tierlog restore' rebuilds it from the bucket"
-                    + (layout.s3Endpoint() == null ? "; start the local store first, with --node store." : "."));
+        if (node == null
+                && layout.listNodes(Kind.CONTROLLER).stream()
+                        .noneMatch(name -> directory.getNode(name).hasData())) {
+            throw new CommandException(
+                    "The data of every controller is erased. 'tierlog restore' rebuilds it from the bucket"
+                            + (layout.s3Endpoint() == null
+                                    ? "; start the local store first, with --node store."
+                                    : "."));
         }
         startNodes(directory, node == null ? layout.listNodes() : List.of(node), newCluster);
         printResult(
-                new Result(layout.getBootstrapServers(), directory.getPath().toString(), layout.getStoreEndpoint(), layout.bucket()),
+                new Result(
+                        layout.getBootstrapServers(),
+                        directory.getPath().toString(),
+                        layout.getStoreEndpoint(),
+                        layout.bucket()),
                 "%s is running in %s%nBootstrap servers: %s%nObject store:      %s (bucket %s)"
-                        .formatted(node == null ? "The cluster" : node, directory.getPath(), layout.getBootstrapServers(), layout.getStoreEndpoint(), layout.bucket()));
+                        .formatted(
+                                node == null ? "The cluster" : node,
+                                directory.getPath(),
+                                layout.getBootstrapServers(),
+                                layout.getStoreEndpoint(),
+                                layout.bucket()));
     }
 
     private void startNodes(ClusterDirectory directory, List<NodeName> nodes, boolean newCluster)
@@ -106,7 +158,8 @@ final class ClusterStartCommand extends BaseCommand {
 
     private ClusterLayout resolveLayout(@Nullable ClusterLayout saved) {
         checkUsage((s3Endpoint == null) == (s3Bucket == null), "--s3-endpoint and --s3-bucket must be given together");
-        ClusterLayout defaults = saved != null ? saved : new ClusterLayout(3, 3, 9092, null, ClusterLayout.LOCAL_BUCKET, List.of());
+        ClusterLayout defaults =
+                saved != null ? saved : new ClusterLayout(3, 3, 9092, null, ClusterLayout.LOCAL_BUCKET, List.of());
         ClusterLayout layout;
         try {
             layout = new ClusterLayout(
@@ -120,7 +173,9 @@ final class ClusterStartCommand extends BaseCommand {
             throw createUsageError(FailureMessages.describeFailure(invalid));
         }
         if (saved != null) {
-            checkUsage(layout.brokerCount() >= saved.brokerCount(), "--brokers cannot be below the saved value " + saved.brokerCount());
+            checkUsage(
+                    layout.brokerCount() >= saved.brokerCount(),
+                    "--brokers cannot be below the saved value " + saved.brokerCount());
             checkUnchanged("--controllers", saved.controllerCount(), layout.controllerCount());
             checkUnchanged("--base-port", saved.basePort(), layout.basePort());
             checkUnchanged("--s3-endpoint", saved.getStoreEndpoint(), layout.getStoreEndpoint());
@@ -130,12 +185,18 @@ final class ClusterStartCommand extends BaseCommand {
     }
 
     private void checkUnchanged(String option, Object savedValue, Object value) {
-        checkUsage(savedValue.equals(value), "%s is %s, but the cluster in %s was created with %s".formatted(option, value, path, savedValue));
+        checkUsage(
+                savedValue.equals(value),
+                "%s is %s, but the cluster in %s was created with %s".formatted(option, value, path, savedValue));
     }
 
     private void checkSettings(ClusterLayout layout) {
-        settings.keySet().forEach(key -> checkUsage(!RESERVED_SETTINGS.contains(key), "--set cannot change " + key + ", which the launcher assigns"));
+        settings.keySet()
+                .forEach(key -> checkUsage(
+                        !RESERVED_SETTINGS.contains(key),
+                        "--set cannot change " + key + ", which the launcher assigns"));
         Map<String, String> nodeSettings = layout.createNodeSettings(NodeName.nameBroker(1));
+        nodeSettings.put("data.directory", path.toString());
         nodeSettings.putAll(settings);
         try {
             NodeConfig.parse(nodeSettings);
@@ -150,7 +211,8 @@ final class ClusterStartCommand extends BaseCommand {
             throw new CommandException(path + " holds no cluster; create one without --node");
         }
         ClusterStarter.checkPortsFree(layout, layout.listNodes());
-        String region = ClusterStarter.createNodeEnvironment(layout, System.getenv()).get("AWS_REGION");
+        String region =
+                ClusterStarter.createNodeEnvironment(layout, System.getenv()).get("AWS_REGION");
         if (layout.s3Endpoint() == null) {
             return;
         }
@@ -164,7 +226,8 @@ final class ClusterStartCommand extends BaseCommand {
             List<BucketCheck.Problem> problems = BucketCheck.findProblems(store, "launcher-" + layout.basePort());
             problems.forEach(problem -> printMessage("Bucket check: " + problem.message()));
             if (problems.stream().anyMatch(problem -> problem.severity() == BucketCheck.Severity.ERROR)) {
-                throw new CommandException("The bucket %s at %s is not usable".formatted(layout.bucket(), layout.s3Endpoint()));
+                throw new CommandException(
+                        "The bucket %s at %s is not usable".formatted(layout.bucket(), layout.s3Endpoint()));
             }
         }
     }

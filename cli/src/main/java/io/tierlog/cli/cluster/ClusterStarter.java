@@ -1,5 +1,6 @@
 package io.tierlog.cli.cluster;
 
+import io.tierlog.cli.cluster.NodeName.Kind;
 import io.tierlog.cli.node.JvmOptions;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.Polling;
@@ -19,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-
-import io.tierlog.cli.cluster.NodeName.Kind;
 
 /** Starts the stopped nodes of a configured local cluster, in parallel, and waits until they serve requests. */
 public final class ClusterStarter {
@@ -50,7 +49,9 @@ public final class ClusterStarter {
     /** Starts those of {@code nodes} that are not running, without waiting for them. */
     public void launchNodes(List<NodeName> nodes) throws IOException, InterruptedException {
         try (Closeable _ = directory.acquireLock()) {
-            List<NodeName> stoppedNodes = nodes.stream().filter(node -> !directory.getNode(node).isRunning()).toList();
+            List<NodeName> stoppedNodes = nodes.stream()
+                    .filter(node -> !directory.getNode(node).isRunning())
+                    .toList();
             checkPortsFree(layout, stoppedNodes);
             // Dependencies first: the store, then the controllers, then the brokers.
             for (NodeName node : stoppedNodes.reversed()) {
@@ -64,7 +65,8 @@ public final class ClusterStarter {
         List<NodeName> pendingNodes = new ArrayList<>(nodes);
         boolean quorumRunning = isControllerQuorumRunning(directory, layout);
         if (!quorumRunning && pendingNodes.removeIf(node -> node.kind() == Kind.BROKER)) {
-            messageSink.accept("Most controllers are stopped. A started broker serves requests once they have a quorum.");
+            messageSink.accept(
+                    "Most controllers are stopped. A started broker serves requests once they have a quorum.");
         }
         boolean ready = Polling.waitUntil(timeout, () -> {
             checkProcessesAlive();
@@ -103,6 +105,8 @@ public final class ClusterStarter {
     /** Nodes always get fixed credentials and a region, so that the SDK never queries an instance metadata service. */
     static Map<String, String> createNodeEnvironment(ClusterLayout layout, Map<String, String> baseEnvironment) {
         Map<String, String> environment = new HashMap<>(baseEnvironment);
+        // A variable such as TIERLOG_NODE_ID would override the configuration file of every node.
+        environment.keySet().removeIf(name -> name.matches("TIERLOG_(?!JAVA_|LOG_).*"));
         environment.put("AWS_EC2_METADATA_DISABLED", "true");
         environment.putIfAbsent("AWS_REGION", S3Config.DEFAULT_ENDPOINT_REGION);
         if (layout.s3Endpoint() == null) {
@@ -110,18 +114,22 @@ public final class ClusterStarter {
             environment.put("AWS_ACCESS_KEY_ID", "local");
             environment.put("AWS_SECRET_ACCESS_KEY", "local");
         } else if (!environment.keySet().containsAll(List.of("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"))) {
-            throw new CommandException("Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for the store at " + layout.s3Endpoint());
+            throw new CommandException(
+                    "Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for the store at " + layout.s3Endpoint());
         }
         return environment;
     }
 
     private Process launchNode(NodeDirectory node) throws IOException {
         JvmOptions jvmOptions = new JvmOptions(environment);
-        List<String> serverArguments = List.of("server", "--config", node.getConfigFile().toString());
+        List<String> serverArguments =
+                List.of("server", "--config", node.getConfigFile().toString());
         return switch (node.name().kind()) {
             case BROKER ->
                 node.startProcess(
-                        layout.brokerCpus().isEmpty() ? null : layout.brokerCpus().get(node.name().id() - 1),
+                        layout.brokerCpus().isEmpty()
+                                ? null
+                                : layout.brokerCpus().get(node.name().id() - 1),
                         jvmOptions.getBrokerOptions(layout.brokerCount()),
                         serverArguments,
                         environment);
@@ -164,7 +172,8 @@ public final class ClusterStarter {
                         .filter(broker -> broker.status() == BrokerRegistration.Status.ACTIVE)
                         .map(broker -> NodeName.nameBroker(broker.brokerId()))
                         .toList())
-                .filter(activeBrokers -> nodes.stream().allMatch(other -> other.kind() != Kind.BROKER || activeBrokers.contains(other)))
+                .filter(activeBrokers ->
+                        nodes.stream().allMatch(other -> other.kind() != Kind.BROKER || activeBrokers.contains(other)))
                 .isPresent();
     }
 

@@ -10,16 +10,26 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "stop", description = "Stop a local cluster, or one node. A full stop first uploads every committed record.")
+@Command(
+        name = "stop",
+        description = "Stop a local cluster, or one node. A full stop first uploads every committed record.")
 @SuppressWarnings("NullAway.Init")
 final class ClusterStopCommand extends BaseCommand {
     @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The directory of the cluster.")
     Path path;
 
-    @Option(names = "--node", paramLabel = "NAME", converter = NodeName.Converter.class, description = "Stop only broker-N, controller-N or store.")
-    @Nullable NodeName node;
+    @Option(
+            names = "--node",
+            paramLabel = "NAME",
+            converter = NodeName.Converter.class,
+            description = "Stop only broker-N, controller-N or store.")
+    @Nullable
+    NodeName node;
 
-    @Option(names = "--flush-timeout-seconds", paramLabel = "N", description = "How long a full stop waits for uploads. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--flush-timeout-seconds",
+            paramLabel = "N",
+            description = "How long a full stop waits for uploads. Default: ${DEFAULT-VALUE}.")
     int flushTimeoutSeconds = 45;
 
     @Option(names = "--kill", description = "Send SIGKILL, without a flush or a handover.")
@@ -37,15 +47,19 @@ final class ClusterStopCommand extends BaseCommand {
         checkUsage(node == null || allNodes.contains(node), "--node " + node + " is not one of " + allNodes);
         List<NodeName> nodes = node == null ? allNodes : List.of(node);
         ClusterStopper stopper = new ClusterStopper(directory, this::printMessage);
-        List<String> runningNodes = stopper.listRunningNodes(nodes).stream().map(NodeName::toString).toList();
+        List<String> runningNodes =
+                stopper.listRunningNodes(nodes).stream().map(NodeName::toString).toList();
         boolean flushed = false;
         if (kill) {
             stopper.killNodes(nodes);
         } else {
-            flushed = node == null && !runningNodes.isEmpty() && stopper.flushCluster(Duration.ofSeconds(flushTimeoutSeconds));
+            flushed = node == null
+                    && !runningNodes.isEmpty()
+                    && stopper.flushCluster(Duration.ofSeconds(flushTimeoutSeconds));
             stopper.stopNodes(nodes);
         }
         String summary = runningNodes.isEmpty() ? "Already stopped" : "Stopped " + String.join(", ", runningNodes);
-        printResult(new Result(runningNodes, flushed), (flushed ? "Every committed record is uploaded\n" : "") + summary);
+        printResult(
+                new Result(runningNodes, flushed), (flushed ? "Every committed record is uploaded\n" : "") + summary);
     }
 }

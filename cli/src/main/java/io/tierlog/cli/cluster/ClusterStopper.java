@@ -1,5 +1,6 @@
 package io.tierlog.cli.cluster;
 
+import io.tierlog.cli.cluster.NodeName.Kind;
 import io.tierlog.cli.operator.ClusterFlusher;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
@@ -12,8 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-
-import io.tierlog.cli.cluster.NodeName.Kind;
 
 /** Stops the nodes of a local cluster. */
 public final class ClusterStopper {
@@ -39,16 +38,19 @@ public final class ClusterStopper {
     /** Ends writes and uploads every committed record. Returns false, after a message with the reason, if it cannot. */
     public boolean flushCluster(Duration timeout) throws IOException, InterruptedException {
         try {
-            if (layout.listNodes(Kind.BROKER).stream().noneMatch(broker -> directory.getNode(broker).isRunning())) {
+            if (layout.listNodes(Kind.BROKER).stream()
+                    .noneMatch(broker -> directory.getNode(broker).isRunning())) {
                 throw new CommandException("no broker is running");
             }
             if (!ClusterStarter.isControllerQuorumRunning(directory, layout)) {
                 throw new CommandException("most controllers are stopped");
             }
-            if (layout.s3Endpoint() == null && !directory.getNode(NodeName.STORE).isRunning()) {
+            if (layout.s3Endpoint() == null
+                    && !directory.getNode(NodeName.STORE).isRunning()) {
                 throw new CommandException("the local store is stopped");
             }
-            var client = new OperatorClient(layout.getBootstrapServers(), Map.of("request.timeout.ms", REQUEST_TIMEOUT_MS));
+            var client =
+                    new OperatorClient(layout.getBootstrapServers(), Map.of("request.timeout.ms", REQUEST_TIMEOUT_MS));
             new ClusterFlusher(client, null, true).flushPartitions(timeout);
             return true;
         } catch (CommandException | IOException | RequestException failure) {
@@ -61,14 +63,16 @@ public final class ClusterStopper {
     /** Stops {@code nodes} with SIGTERM: brokers first, since they hand over through the controllers, the store last. */
     public void stopNodes(List<NodeName> nodes) throws IOException, InterruptedException {
         for (Kind kind : Kind.values()) {
-            List<NodeName> group = nodes.stream().filter(node -> node.kind() == kind).toList();
+            List<NodeName> group =
+                    nodes.stream().filter(node -> node.kind() == kind).toList();
             for (ProcessHandle process : findProcesses(group)) {
                 process.destroy();
                 // A paused process handles SIGTERM only after it is resumed.
                 Processes.sendSignal(process.pid(), "CONT");
             }
             if (!waitForExit(group)) {
-                messageSink.accept("%s did not stop within %d s; sending SIGKILL.".formatted(listRunningNodes(group), EXIT_TIMEOUT.toSeconds()));
+                messageSink.accept("%s did not stop within %d s; sending SIGKILL."
+                        .formatted(listRunningNodes(group), EXIT_TIMEOUT.toSeconds()));
                 killNodes(group);
             }
         }
@@ -83,13 +87,17 @@ public final class ClusterStopper {
     }
 
     public List<NodeName> listRunningNodes(List<NodeName> nodes) {
-        return nodes.stream().filter(node -> directory.getNode(node).isRunning()).toList();
+        return nodes.stream()
+                .filter(node -> directory.getNode(node).isRunning())
+                .toList();
     }
 
     /** The lock makes a concurrent start finish writing its pid files first. */
     private List<ProcessHandle> findProcesses(List<NodeName> nodes) throws IOException {
         try (Closeable _ = directory.acquireLock()) {
-            return nodes.stream().flatMap(node -> directory.getNode(node).findProcess().stream()).toList();
+            return nodes.stream()
+                    .flatMap(node -> directory.getNode(node).findProcess().stream())
+                    .toList();
         }
     }
 

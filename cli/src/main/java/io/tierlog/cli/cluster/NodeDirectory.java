@@ -1,11 +1,17 @@
 package io.tierlog.cli.cluster;
 
+import java.io.File;
 import java.io.IOException;
+import java.io.Reader;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,21 +21,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-import java.io.File;
-import java.io.Reader;
-import java.io.StringWriter;
-import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-
 /** The files of one process of a local cluster, and the process that its pid file names. */
 public record NodeDirectory(NodeName name, Path path) {
-    static final String DATA_DIRECTORY = "data";
 
     private static final int LOG_TAIL_BYTES = 3000;
 
     public Path getDataDirectory() {
-        return path.resolve(DATA_DIRECTORY);
+        return path.resolve("data");
     }
 
     public Path getConfigFile() {
@@ -43,7 +41,8 @@ public record NodeDirectory(NodeName name, Path path) {
     /** Returns the node's process. A zombie, and another program that has reused the pid, do not count. */
     public Optional<ProcessHandle> findProcess() {
         try {
-            return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile()).strip()))
+            return ProcessHandle.of(
+                            Long.parseLong(Files.readString(getPidFile()).strip()))
                     .filter(process -> process.info().commandLine().orElse("").contains(getProcessMarker() + " "));
         } catch (NoSuchFileException | NumberFormatException _) {
             return Optional.empty();
@@ -103,7 +102,8 @@ public record NodeDirectory(NodeName name, Path path) {
             command.addAll(List.of("taskset", "-c", cpus));
         }
         // The marker comes first, because the JDK reads only the first 4,096 bytes of another process's command line.
-        List<String> markedOptions = Stream.concat(Stream.of(getProcessMarker()), jvmOptions.stream()).toList();
+        List<String> markedOptions = Stream.concat(Stream.of(getProcessMarker()), jvmOptions.stream())
+                .toList();
         command.addAll(Processes.createTierlogCommand(markedOptions, arguments));
         Files.createDirectories(path);
         // Each wrapper replaces itself with the next program, so the pid is the JVM's own.

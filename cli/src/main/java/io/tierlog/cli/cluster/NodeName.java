@@ -34,7 +34,8 @@ public record NodeName(Kind kind, int id) {
         if (!matcher.matches()) {
             throw new CommandLine.TypeConversionException("'" + name + "' is not broker-N, controller-N or store");
         }
-        return new NodeName(Kind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), Integer.parseInt(matcher.group(2)));
+        return new NodeName(
+                Kind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), Integer.parseInt(matcher.group(2)));
     }
 
     @Override

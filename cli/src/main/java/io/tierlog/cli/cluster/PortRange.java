@@ -2,14 +2,13 @@ package io.tierlog.cli.cluster;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-
-import java.net.BindException;
 
 /**
  * The reservation of {@link ClusterLayout#PORT_COUNT} free loopback ports below the ephemeral range. It listens on the
@@ -41,7 +40,8 @@ public final class PortRange implements Closeable {
             }
             reservation.close();
         }
-        throw new IOException("No range of %d ports is free from port %d on".formatted(ClusterLayout.PORT_COUNT, FIRST_BASE_PORT));
+        throw new IOException(
+                "No range of %d ports is free from port %d on".formatted(ClusterLayout.PORT_COUNT, FIRST_BASE_PORT));
     }
 
     public int getBasePort() {

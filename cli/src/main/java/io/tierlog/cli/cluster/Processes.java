@@ -1,16 +1,15 @@
 package io.tierlog.cli.cluster;
 
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-
-import java.io.File;
-import java.lang.ProcessBuilder.Redirect;
 
 /** Builds command lines for child processes, and signals them. */
 public final class Processes {

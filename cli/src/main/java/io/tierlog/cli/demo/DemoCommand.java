@@ -12,9 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import picocli.CommandLine.Command;
-
 import org.apache.kafka.common.utils.Utils;
+import picocli.CommandLine.Command;
 
 @Command(
         name = "demo",
@@ -32,16 +31,23 @@ public final class DemoCommand extends BaseCommand {
         DemoScenario.Result result;
         try (PortRange ports = PortRange.reserveRange();
                 Closeable _ = ClusterStopper.killClusterAfterExit(directory)) {
-            result = runOnCluster(directory, new ClusterLayout(3, 3, ports.getBasePort(), null, ClusterLayout.LOCAL_BUCKET, List.of()), output);
+            result = runOnCluster(
+                    directory,
+                    new ClusterLayout(3, 3, ports.getBasePort(), null, ClusterLayout.LOCAL_BUCKET, List.of()),
+                    output);
         } catch (Exception failure) {
             printMessage("The demo failed. The logs of its nodes remain in " + directory.getPath());
             throw failure;
         }
         Utils.delete(directory.getPath().toFile());
-        printResult(result, "\nVerified: all %d acknowledged events were read once, unchanged and at their acknowledged offsets, from both tiers".formatted(result.eventCount()));
+        printResult(
+                result,
+                "\nVerified: all %d acknowledged events were read once, unchanged and at their acknowledged offsets, from both tiers"
+                        .formatted(result.eventCount()));
     }
 
-    private static DemoScenario.Result runOnCluster(ClusterDirectory directory, ClusterLayout layout, Consumer<String> output) throws Exception {
+    private static DemoScenario.Result runOnCluster(
+            ClusterDirectory directory, ClusterLayout layout, Consumer<String> output) throws Exception {
         output.accept("Starting 3 brokers, 3 controllers and an S3 store in " + directory.getPath());
         directory.configureCluster(layout, Map.of());
         ClusterStopper stopper = new ClusterStopper(directory, output);

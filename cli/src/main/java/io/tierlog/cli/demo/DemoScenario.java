@@ -59,8 +59,10 @@ final class DemoScenario {
         createTopic();
         int killedBrokerId;
         EventIndex acknowledged;
-        output.accept("\nWriting %d events/s with acks=all, while a live consumer reads them".formatted(EVENTS_PER_SECOND));
-        output.accept(ROW_FORMAT.formatted("time", "acknowledged", "delivered", "p99", "uploaded", "evicted", "brokers"));
+        output.accept(
+                "\nWriting %d events/s with acks=all, while a live consumer reads them".formatted(EVENTS_PER_SECOND));
+        output.accept(
+                ROW_FORMAT.formatted("time", "acknowledged", "delivered", "p99", "uploaded", "evicted", "brokers"));
         startNanos = System.nanoTime();
         try (EventReader liveReader = new EventReader(bootstrapServers, TOPIC, PARTITION_COUNT);
                 EventWriter writer = new EventWriter(bootstrapServers, TOPIC, EVENTS_PER_SECOND)) {
@@ -68,18 +70,21 @@ final class DemoScenario {
             killedBrokerId = killLeader();
             reportProgress(writer, liveReader, 3);
             output.accept("Restarting broker " + killedBrokerId);
-            new ClusterStarter(directory, System.getenv(), output).launchNodes(List.of(NodeName.nameBroker(killedBrokerId)));
+            new ClusterStarter(directory, System.getenv(), output)
+                    .launchNodes(List.of(NodeName.nameBroker(killedBrokerId)));
             reportProgress(writer, liveReader, 4);
             writer.finishWriting();
             acknowledged = writer.getAcknowledged();
             liveReader.verifyEvents(acknowledged);
         }
-        output.accept("The live consumer got all %d events, once each and in order".formatted(acknowledged.getEventCount()));
+        output.accept(
+                "The live consumer got all %d events, once each and in order".formatted(acknowledged.getEventCount()));
         evictLocalCopies(acknowledged.getEventCount());
         long downloadedBytes = replayHistory(acknowledged);
         ProxyStatistics statistics = storeFaults.getStatistics();
         long faultCount = statistics.getFaultCount(Fault.THROTTLE) + statistics.getFaultCount(Fault.SERVER_ERROR);
-        output.accept("The store refused %d of %d requests; each was retried".formatted(faultCount, statistics.total().requestCount()));
+        output.accept("The store refused %d of %d requests; each was retried"
+                .formatted(faultCount, statistics.total().requestCount()));
         return new Result(acknowledged.getEventCount(), killedBrokerId, faultCount, downloadedBytes);
     }
 
@@ -94,10 +99,12 @@ final class DemoScenario {
                     .configs(Map.of("segment.bytes", Integer.toString(1 << 20), "local.retention.ms", "2000"));
             admin.createTopics(List.of(topic)).all().get();
         }
-        output.accept("Created %s: %d partitions, 3 replicas, 1 MiB segments, 2 s of local retention".formatted(TOPIC, PARTITION_COUNT));
+        output.accept("Created %s: %d partitions, 3 replicas, 1 MiB segments, 2 s of local retention"
+                .formatted(TOPIC, PARTITION_COUNT));
     }
 
-    private void reportProgress(EventWriter writer, EventReader reader, int rowCount) throws IOException, InterruptedException {
+    private void reportProgress(EventWriter writer, EventReader reader, int rowCount)
+            throws IOException, InterruptedException {
         for (int row = 0; row < rowCount; row++) {
             Thread.sleep(REPORT_INTERVAL);
             ClusterStatus status = ClusterStatus.fetchStatus(client);
@@ -105,10 +112,16 @@ final class DemoScenario {
                     Units.formatDuration(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)),
                     writer.getAcknowledged().getEventCount(),
                     reader.getEventCount(),
-                    reader.takeLatencyP99Ms().map(latencyMs -> latencyMs + " ms").orElse("-"),
-                    status.listPartitions(TOPIC).stream().mapToLong(partition -> partition.metadata().remoteEndOffset()).sum(),
+                    reader.takeLatencyP99Ms()
+                            .map(latencyMs -> latencyMs + " ms")
+                            .orElse("-"),
+                    status.listPartitions(TOPIC).stream()
+                            .mapToLong(partition -> partition.metadata().remoteEndOffset())
+                            .sum(),
                     countEvictedEvents(status),
-                    status.brokers().stream().filter(broker -> broker.usage() != null).count()));
+                    status.brokers().stream()
+                            .filter(broker -> broker.usage() != null)
+                            .count()));
         }
     }
 
@@ -118,7 +131,8 @@ final class DemoScenario {
                 .filter(candidate -> candidate.leaderId() >= 0)
                 .findFirst()
                 .orElseThrow(() -> new CommandException("No partition of " + TOPIC + " has a leader"));
-        output.accept("Sending SIGKILL to broker %d, the leader of partition %d".formatted(partition.leaderId(), partition.index()));
+        output.accept("Sending SIGKILL to broker %d, the leader of partition %d"
+                .formatted(partition.leaderId(), partition.index()));
         new ClusterStopper(directory, output).killNodes(List.of(NodeName.nameBroker(partition.leaderId())));
         return partition.leaderId();
     }
@@ -135,8 +149,11 @@ final class DemoScenario {
     private boolean isEvictionComplete(int eventCount) throws IOException, InterruptedException {
         ClusterStatus status = ClusterStatus.fetchStatus(client);
         return countEvictedEvents(status) == eventCount
-                && status.listPartitions(TOPIC).stream().allMatch(partition -> partition.metadata().isr().size() == 3)
-                && status.brokers().stream().allMatch(broker -> broker.usage() != null && broker.usage().localBytes() == 0);
+                && status.listPartitions(TOPIC).stream()
+                        .allMatch(partition -> partition.metadata().isr().size() == 3)
+                && status.brokers().stream()
+                        .allMatch(broker ->
+                                broker.usage() != null && broker.usage().localBytes() == 0);
     }
 
     /** Returns the bytes that the brokers downloaded. */
@@ -156,7 +173,11 @@ final class DemoScenario {
                 .mapToLong(partition -> partition.metadata().remoteSizeBytes())
                 .sum();
         output.accept("The replay got all %d events (%s) in %d ms, from %s of compressed downloads"
-                .formatted(acknowledged.getEventCount(), Units.formatBytes(producedBytes), durationMs, Units.formatBytes(downloadedBytes)));
+                .formatted(
+                        acknowledged.getEventCount(),
+                        Units.formatBytes(producedBytes),
+                        durationMs,
+                        Units.formatBytes(downloadedBytes)));
         return downloadedBytes;
     }
 

@@ -29,7 +29,8 @@ final class EventIndex {
         }
         int lastSequence = lastSequences.getOrDefault(key, -1);
         if (sequence <= lastSequence) {
-            throw new CommandException("Event %d at %s follows event %d of the same key".formatted(sequence, position, lastSequence));
+            throw new CommandException(
+                    "Event %d at %s follows event %d of the same key".formatted(sequence, position, lastSequence));
         }
         nextOffsets.put(position.partition(), expectedOffset + 1);
         lastSequences.put(key, sequence);
@@ -44,11 +45,13 @@ final class EventIndex {
     void verifyAgainst(EventIndex acknowledged) {
         acknowledged.positions.forEach((sequence, position) -> {
             if (!position.equals(positions.get(sequence))) {
-                throw new CommandException("Event %d was acknowledged at %s, but read at %s".formatted(sequence, position, positions.get(sequence)));
+                throw new CommandException("Event %d was acknowledged at %s, but read at %s"
+                        .formatted(sequence, position, positions.get(sequence)));
             }
         });
         if (getEventCount() != acknowledged.getEventCount()) {
-            throw new CommandException("Read %d events, but %d were acknowledged".formatted(getEventCount(), acknowledged.getEventCount()));
+            throw new CommandException("Read %d events, but %d were acknowledged"
+                    .formatted(getEventCount(), acknowledged.getEventCount()));
         }
     }
 }

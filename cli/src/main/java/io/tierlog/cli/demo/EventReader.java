@@ -36,7 +36,10 @@ final class EventReader implements AutoCloseable {
 
     /** Returns the 99th percentile of the send-to-delivery times since the last call, if there was a delivery. */
     synchronized Optional<Long> takeLatencyP99Ms() {
-        Optional<Long> percentile = latenciesMs.stream().sorted().skip(latenciesMs.size() * 99L / 100).findFirst();
+        Optional<Long> percentile = latenciesMs.stream()
+                .sorted()
+                .skip(latenciesMs.size() * 99L / 100)
+                .findFirst();
         latenciesMs.clear();
         return percentile;
     }
@@ -57,15 +60,21 @@ final class EventReader implements AutoCloseable {
 
     private void readEvents(String bootstrapServers, String topic, int partitionCount) {
         Map<String, Object> properties = Map.of(
-                ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers, ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+                ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG,
+                bootstrapServers,
+                ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+                "none");
         try (var consumer = new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
-            consumer.assign(IntStream.range(0, partitionCount).mapToObj(index -> new TopicPartition(topic, index)).toList());
+            consumer.assign(IntStream.range(0, partitionCount)
+                    .mapToObj(index -> new TopicPartition(topic, index))
+                    .toList());
             consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
             while (!stopRequested) {
                 var records = consumer.poll(Duration.ofMillis(100));
                 long nowMs = System.currentTimeMillis();
                 for (ConsumerRecord<String, String> record : records) {
-                    events.addRecord(new EventIndex.Position(record.partition(), record.offset()), record.key(), record.value());
+                    events.addRecord(
+                            new EventIndex.Position(record.partition(), record.offset()), record.key(), record.value());
                     recordLatency(nowMs - record.timestamp());
                 }
             }

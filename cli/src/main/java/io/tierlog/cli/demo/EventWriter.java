@@ -53,11 +53,14 @@ final class EventWriter implements AutoCloseable {
         try {
             for (int nextSequence = 0; !stopRequested; nextSequence++) {
                 int sequence = nextSequence;
-                TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.SECONDS.toNanos(sequence) / eventsPerSecond - System.nanoTime());
-                var record = new ProducerRecord<>(topic, FreightEvents.createKey(sequence), FreightEvents.createValue(sequence));
+                TimeUnit.NANOSECONDS.sleep(
+                        startNanos + TimeUnit.SECONDS.toNanos(sequence) / eventsPerSecond - System.nanoTime());
+                var record = new ProducerRecord<>(
+                        topic, FreightEvents.createKey(sequence), FreightEvents.createValue(sequence));
                 producer.send(record, (metadata, failure) -> {
                     if (failure == null) {
-                        acknowledged.addAcknowledgement(sequence, new EventIndex.Position(metadata.partition(), metadata.offset()));
+                        acknowledged.addAcknowledgement(
+                                sequence, new EventIndex.Position(metadata.partition(), metadata.offset()));
                     } else {
                         firstFailure.compareAndSet(null, failure);
                     }

@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 final class FreightEvents {
     private static final int TRUCK_COUNT = 500;
     private static final String PREFIX = "{\"sequence\":";
-    private static final List<String> DEPOTS = List.of("Antwerp", "Basel", "Duisburg", "Gdansk", "Lyon", "Milan", "Rotterdam");
+    private static final List<String> DEPOTS =
+            List.of("Antwerp", "Basel", "Duisburg", "Gdansk", "Lyon", "Milan", "Rotterdam");
     private static final List<String> SCAN_TYPES = List.of("loaded", "in-transit", "unloaded", "delivered");
 
     private FreightEvents() {}

@@ -1,5 +1,6 @@
 package io.tierlog.cli.node;
 
+import io.tierlog.common.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

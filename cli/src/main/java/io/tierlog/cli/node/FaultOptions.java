@@ -17,7 +17,10 @@ final class FaultOptions {
     @Option(names = "--upload-bytes-per-second", paramLabel = "N", description = "Bandwidth of all uploads together.")
     long uploadBytesPerSecond;
 
-    @Option(names = "--download-bytes-per-second", paramLabel = "N", description = "Bandwidth of all downloads together.")
+    @Option(
+            names = "--download-bytes-per-second",
+            paramLabel = "N",
+            description = "Bandwidth of all downloads together.")
     long downloadBytesPerSecond;
 
     @Option(names = "--throttle-percent", paramLabel = "P", description = "Share of requests answered with 503.")

@@ -14,16 +14,17 @@ final class ForegroundService {
     /** Blocks until SIGTERM or SIGINT, and closes {@code service} before the JVM exits. */
     static int runUntilSignal(AutoCloseable service) throws InterruptedException {
         CountDownLatch closed = new CountDownLatch(1);
-        Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {
-            try {
-                service.close();
-                LOGGER.info("Stopped");
-            } catch (Exception failure) {
-                LOGGER.error("The graceful stop failed", failure);
-            } finally {
-                closed.countDown();
-            }
-        }));
+        Runtime.getRuntime()
+                .addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {
+                    try {
+                        service.close();
+                        LOGGER.info("Stopped");
+                    } catch (Exception failure) {
+                        LOGGER.error("The graceful stop failed", failure);
+                    } finally {
+                        closed.countDown();
+                    }
+                }));
         closed.await();
         return CommandLine.ExitCode.OK;
     }

@@ -2,6 +2,7 @@ package io.tierlog.cli.node;
 
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.CommandException;
+import io.tierlog.common.config.NodeConfig;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +22,8 @@ public final class FormatCommand extends BaseCommand {
     protected void runCommand() throws Exception {
         NodeConfig config = configOption.loadConfig();
         if (config.role() != NodeConfig.Role.CONTROLLER) {
-            throw new CommandException("format needs a configuration with role=controller; a broker needs no formatting");
+            throw new CommandException(
+                    "format needs a configuration with role=controller; a broker needs no formatting");
         }
         NodeProcesses.formatController(config);
         printResult(

@@ -1,7 +1,10 @@
 package io.tierlog.cli.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tierlog.cli.support.CommandException;
+import io.tierlog.common.config.NodeConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,13 +12,10 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-
 /** The JVM options of every long-running process, for {@code bin/tierlog} and for the local cluster launcher. */
 public final class JvmOptions {
     /** Overrides a broker's memory, heap and direct memory together. */
-    public static final String BROKER_MEMORY_VARIABLE = "TIERLOG_BROKER_MEMORY_MIB";
+    public static final String BROKER_MEMORY_VARIABLE = "TIERLOG_JAVA_BROKER_MEMORY_MIB";
 
     /** Options separated by white space. They come last, so they take precedence. */
     public static final String EXTRA_OPTIONS_VARIABLE = "TIERLOG_JAVA_OPTIONS";
@@ -54,12 +54,15 @@ public final class JvmOptions {
 
     /** Returns the options of one of {@code brokerCount} brokers that share this machine. */
     public List<String> getBrokerOptions(int brokerCount) {
-        long machineMemoryMib = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        long machineMemoryMib =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         long memoryMib = chooseBrokerMemoryMib(machineMemoryMib, brokerCount);
         // The tail cache, the read cache and the network buffers are direct memory.
         long heapMib = memoryMib * 3 / 8;
         return combineOptions(
-                "-Xms" + heapMib + "m", "-Xmx" + heapMib + "m", "-XX:MaxDirectMemorySize=" + (memoryMib - heapMib) + "m");
+                "-Xms" + heapMib + "m",
+                "-Xmx" + heapMib + "m",
+                "-XX:MaxDirectMemorySize=" + (memoryMib - heapMib) + "m");
     }
 
     /** Returns the options of a controller, the local store or a tool. Their heap grows only as needed. */
@@ -95,7 +98,8 @@ public final class JvmOptions {
             return false;
         }
         try {
-            ServerCommand command = CommandLine.populateCommand(new ServerCommand(), Arrays.copyOfRange(arguments, 1, arguments.length));
+            ServerCommand command = CommandLine.populateCommand(
+                    new ServerCommand(), Arrays.copyOfRange(arguments, 1, arguments.length));
             return command.configOption.loadConfig().role() == NodeConfig.Role.BROKER;
         } catch (IOException | RuntimeException _) {
             // The command itself reports the wrong usage or the invalid configuration.

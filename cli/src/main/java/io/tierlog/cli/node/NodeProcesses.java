@@ -1,15 +1,23 @@
 package io.tierlog.cli.node;
 
+import io.tierlog.controller.ControllerProcess;
+
+import io.tierlog.common.config.NodeConfig;
+
 /** Starts and formats nodes. */
 public final class NodeProcesses {
     private NodeProcesses() {}
 
     static AutoCloseable startNode(NodeConfig config) throws Exception {
-        return (AutoCloseable) Class.forName(config.role() == NodeConfig.Role.BROKER ? "io.tierlog.server.BrokerProcess" : "io.tierlog.controller.ControllerProcess")
-                .getMethod("start", NodeConfig.class).invoke(null, config);
+        return (AutoCloseable) Class.forName(
+                        config.role() == NodeConfig.Role.BROKER
+                                ? "io.tierlog.server.BrokerProcess"
+                                : "io.tierlog.controller.ControllerProcess")
+                .getMethod("start", NodeConfig.class)
+                .invoke(null, config);
     }
 
     public static void formatController(NodeConfig config) throws Exception {
-        Class.forName("io.tierlog.controller.ControllerProcess").getMethod("format", NodeConfig.class).invoke(null, config);
+        ControllerProcess.format(config);
     }
 }

@@ -1,6 +1,7 @@
 package io.tierlog.cli.node;
 
 import io.tierlog.common.Metrics;
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;

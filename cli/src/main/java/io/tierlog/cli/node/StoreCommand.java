@@ -41,10 +41,17 @@ public final class StoreCommand {
         @Option(names = "--directory", required = true, paramLabel = "DIR", description = "Holds DIR/BUCKET/KEY.")
         Path directory;
 
-        @Option(names = "--port", required = true, paramLabel = "PORT", description = "The proxy's port. The service itself uses PORT + 1.")
+        @Option(
+                names = "--port",
+                required = true,
+                paramLabel = "PORT",
+                description = "The proxy's port. The service itself uses PORT + 1.")
         int port;
 
-        @Option(names = "--bucket", paramLabel = "NAME", description = "The bucket to create. Default: ${DEFAULT-VALUE}.")
+        @Option(
+                names = "--bucket",
+                paramLabel = "NAME",
+                description = "The bucket to create. Default: ${DEFAULT-VALUE}.")
         String bucket = "tierlog";
 
         @Mixin
@@ -69,13 +76,21 @@ public final class StoreCommand {
         @Spec
         CommandSpec commandSpec;
 
-        @Option(names = "--backend", required = true, paramLabel = "URL", description = "An http:// endpoint. Repeat it for several nodes of one service.")
+        @Option(
+                names = "--backend",
+                required = true,
+                paramLabel = "URL",
+                description = "An http:// endpoint. Repeat it for several nodes of one service.")
         List<URI> backends;
 
         @Option(names = "--port", required = true, paramLabel = "PORT", description = "The port to listen on.")
         int port;
 
-        @Option(names = "--host", paramLabel = "HOST", description = "The address to listen on. Anyone who reaches it can change the faults. Default: ${DEFAULT-VALUE}.")
+        @Option(
+                names = "--host",
+                paramLabel = "HOST",
+                description =
+                        "The address to listen on. Anyone who reaches it can change the faults. Default: ${DEFAULT-VALUE}.")
         String host = "127.0.0.1";
 
         @Mixin
@@ -91,12 +106,18 @@ public final class StoreCommand {
         }
     }
 
-    @Command(name = "faults", description = "Replace the faults of a running store or proxy. Without a fault option, end all faults.")
+    @Command(
+            name = "faults",
+            description = "Replace the faults of a running store or proxy. Without a fault option, end all faults.")
     static final class Faults extends BaseCommand {
         @Spec
         CommandSpec faultCommandSpec;
 
-        @Option(names = "--endpoint", required = true, paramLabel = "URL", description = "The endpoint of the store or proxy.")
+        @Option(
+                names = "--endpoint",
+                required = true,
+                paramLabel = "URL",
+                description = "The endpoint of the store or proxy.")
         URI endpoint;
 
         @Mixin
@@ -106,7 +127,9 @@ public final class StoreCommand {
         protected void runCommand() throws IOException {
             List<FaultRule> rules = faultOptions.createRules(faultCommandSpec);
             new FaultProxyClient(endpoint).setRules(rules);
-            printResult(Map.of("rules", rules), "Active faults: " + rules.stream().map(FaultRule::fault).toList());
+            printResult(
+                    Map.of("rules", rules),
+                    "Active faults: " + rules.stream().map(FaultRule::fault).toList());
         }
     }
 }

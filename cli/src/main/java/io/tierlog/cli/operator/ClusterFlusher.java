@@ -7,6 +7,7 @@ import io.tierlog.cli.support.Polling;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.server.operator.ClusterDescription;
+import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
 import io.tierlog.server.operator.FlushResult;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
@@ -20,8 +21,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-
-import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
 
 /** Uploads every record that was committed before the call. Repeats its requests while leadership moves. */
 public final class ClusterFlusher {
@@ -40,7 +39,8 @@ public final class ClusterFlusher {
 
     private record PendingPartition(PartitionId id, String name, int leaderId) {}
 
-    private record Round(int brokerId, FlushResult result, @Nullable String failure) {}
+    private record Round(
+            int brokerId, FlushResult result, @Nullable String failure) {}
 
     /** {@code topic} and {@code stopWrites} are those of {@link OperatorRequest.Flush}. */
     public ClusterFlusher(OperatorClient client, @Nullable String topic, boolean stopWrites) {
@@ -53,7 +53,9 @@ public final class ClusterFlusher {
     public int flushPartitions(Duration timeout) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         ClusterDescription initialCluster = client.sendRequest(new OperatorRequest.DescribeCluster());
-        if (topic != null && initialCluster.topics().stream().noneMatch(entry -> entry.name().equals(topic))) {
+        if (topic != null
+                && initialCluster.topics().stream()
+                        .noneMatch(entry -> entry.name().equals(topic))) {
             throw new CommandException("The topic " + topic + " does not exist");
         }
         // Only partitions that exist now can hold records that were committed before the call.
@@ -61,7 +63,12 @@ public final class ClusterFlusher {
         listUnflushedPartitions(initialCluster).forEach(partition -> requiredPartitions.add(partition.id()));
         if (!Polling.waitUntil(timeout, () -> runRound(requiredPartitions, deadlineNanos))) {
             throw new CommandException("%d of %d partitions were not flushed within %d s%s%s"
-                    .formatted(pendingPartitions.size(), requiredPartitions.size(), timeout.toSeconds(), clusterFailure, describePendingPartitions()));
+                    .formatted(
+                            pendingPartitions.size(),
+                            requiredPartitions.size(),
+                            timeout.toSeconds(),
+                            clusterFailure,
+                            describePendingPartitions()));
         }
         return requiredPartitions.size();
     }
@@ -80,20 +87,27 @@ public final class ClusterFlusher {
                 .filter(partition -> requiredPartitions.contains(partition.id()))
                 .toList();
         List<BrokerEntry> leaders = cluster.brokers().stream()
-                .filter(broker -> pendingPartitions.stream().anyMatch(partition -> partition.leaderId() == broker.brokerId()))
+                .filter(broker ->
+                        pendingPartitions.stream().anyMatch(partition -> partition.leaderId() == broker.brokerId()))
                 .toList();
-        int timeoutMs = Math.clamp(TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()), 1, (int) MAX_ROUND_MS);
-        ParallelCalls.applyToAll(leaders, leader -> flushBroker(leader, timeoutMs)).forEach(this::recordRound);
-        pendingPartitions = pendingPartitions.stream().filter(partition -> !flushedPartitions.contains(partition.id())).toList();
+        int timeoutMs =
+                Math.clamp(TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()), 1, (int) MAX_ROUND_MS);
+        ParallelCalls.applyToAll(leaders, leader -> flushBroker(leader, timeoutMs))
+                .forEach(this::recordRound);
+        pendingPartitions = pendingPartitions.stream()
+                .filter(partition -> !flushedPartitions.contains(partition.id()))
+                .toList();
         return pendingPartitions.isEmpty();
     }
 
     private Round flushBroker(BrokerEntry broker, int timeoutMs) {
         try {
-            FlushResult result = client.sendRequest(broker.address(), new OperatorRequest.Flush(topic, stopWrites, timeoutMs));
+            FlushResult result =
+                    client.sendRequest(broker.address(), new OperatorRequest.Flush(topic, stopWrites, timeoutMs));
             return new Round(broker.brokerId(), result, null);
         } catch (IOException | RequestException failure) {
-            return new Round(broker.brokerId(), new FlushResult(List.of(), List.of()), FailureMessages.describeFailure(failure));
+            return new Round(
+                    broker.brokerId(), new FlushResult(List.of(), List.of()), FailureMessages.describeFailure(failure));
         }
     }
 
@@ -123,7 +137,9 @@ public final class ClusterFlusher {
         return pendingPartitions.stream()
                 .limit(MAX_LISTED_PARTITION_COUNT)
                 .map(partition -> "\n  " + partition.name() + ": "
-                        + (partition.leaderId() < 0 ? "no leader" : failureMessages.getOrDefault(partition.id(), "the leader is not ready")))
+                        + (partition.leaderId() < 0
+                                ? "no leader"
+                                : failureMessages.getOrDefault(partition.id(), "the leader is not ready")))
                 .collect(Collectors.joining());
     }
 }

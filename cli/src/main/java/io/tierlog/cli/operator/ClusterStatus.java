@@ -1,8 +1,6 @@
 package io.tierlog.cli.operator;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-
-
 import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.cli.support.ParallelCalls;
 import io.tierlog.common.PartitionId;
@@ -11,6 +9,9 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.objectstore.s3.StoreError;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.ClusterDescription;
+import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
+import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
@@ -20,10 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-
-import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
-import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
-import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 
 /** The controller's metadata joined with each broker's local state. This is the document of {@code status --json}. */
 public record ClusterStatus(
@@ -41,7 +38,12 @@ public record ClusterStatus(
     public record Problem(String description, String action) {}
 
     /** One broker; {@code usage} is null if it did not answer. */
-    public record Broker(int brokerId, String address, @Nullable String rack, BrokerRegistration.Status status, @Nullable Usage usage) {}
+    public record Broker(
+            int brokerId,
+            String address,
+            @Nullable String rack,
+            BrokerRegistration.Status status,
+            @Nullable Usage usage) {}
 
     /**
      * The local state of a broker.
@@ -66,7 +68,9 @@ public record ClusterStatus(
     public record Topic(String name, boolean internal, List<Partition> partitions) {}
 
     /** One partition; {@code leaderReplica} is null if there is no leader or it did not answer. */
-    public record Partition(@JsonUnwrapped PartitionEntry metadata, @Nullable ReplicaStatus leaderReplica) {}
+    public record Partition(
+            @JsonUnwrapped PartitionEntry metadata,
+            @Nullable ReplicaStatus leaderReplica) {}
 
     /** Queries the cluster. A broker that does not answer is reported as a problem. */
     public static ClusterStatus fetchStatus(OperatorClient client) throws IOException, InterruptedException {
@@ -78,25 +82,43 @@ public record ClusterStatus(
         return joinDescriptions(cluster, descriptions, System.currentTimeMillis());
     }
 
-    static ClusterStatus joinDescriptions(ClusterDescription cluster, Map<Integer, BrokerDescription> descriptions, long nowMs) {
+    static ClusterStatus joinDescriptions(
+            ClusterDescription cluster, Map<Integer, BrokerDescription> descriptions, long nowMs) {
         List<Broker> brokers = cluster.brokers().stream()
                 .map(entry -> {
                     BrokerDescription description = descriptions.get(entry.brokerId());
-                    return new Broker(entry.brokerId(), entry.address().toString(), entry.rack(), entry.status(),
+                    return new Broker(
+                            entry.brokerId(),
+                            entry.address().toString(),
+                            entry.rack(),
+                            entry.status(),
                             description == null ? null : summarizeUsage(description));
                 })
                 .toList();
         Map<ReplicaKey, ReplicaStatus> replicas = new HashMap<>();
-        descriptions.forEach((brokerId, description) -> description.replicas()
+        descriptions.forEach((brokerId, description) -> description
+                .replicas()
                 .forEach(replica -> replicas.put(new ReplicaKey(brokerId, replica.partitionId()), replica)));
-        List<Topic> topics = cluster.topics().stream().map(entry -> joinTopic(entry, replicas)).toList();
+        List<Topic> topics = cluster.topics().stream()
+                .map(entry -> joinTopic(entry, replicas))
+                .toList();
         List<Problem> problems = HealthCheck.findProblems(cluster.controllerReachable(), brokers, topics, nowMs);
-        return new ClusterStatus(cluster.clusterId(), cluster.generation(), problems.isEmpty(), cluster.controllerReachable(), problems, brokers, topics);
+        return new ClusterStatus(
+                cluster.clusterId(),
+                cluster.generation(),
+                problems.isEmpty(),
+                cluster.controllerReachable(),
+                problems,
+                brokers,
+                topics);
     }
 
     /** Returns the partitions of the topic {@code name} in index order; none if it does not exist. */
     public List<Partition> listPartitions(String name) {
-        return topics.stream().filter(topic -> topic.name().equals(name)).flatMap(topic -> topic.partitions().stream()).toList();
+        return topics.stream()
+                .filter(topic -> topic.name().equals(name))
+                .flatMap(topic -> topic.partitions().stream())
+                .toList();
     }
 
     private record ReplicaKey(int brokerId, PartitionId partitionId) {}
@@ -114,17 +136,23 @@ public record ClusterStatus(
     }
 
     private static Topic joinTopic(TopicEntry topic, Map<ReplicaKey, ReplicaStatus> replicas) {
-        return new Topic(topic.name(), topic.internal(), topic.partitions().stream()
-                .map(partition -> new Partition(partition,
-                        replicas.get(new ReplicaKey(partition.leaderId(), new PartitionId(topic.topicId(), partition.index())))))
-                .toList());
+        return new Topic(
+                topic.name(),
+                topic.internal(),
+                topic.partitions().stream()
+                        .map(partition -> new Partition(
+                                partition,
+                                replicas.get(new ReplicaKey(
+                                        partition.leaderId(), new PartitionId(topic.topicId(), partition.index())))))
+                        .toList());
     }
 
     private static Usage summarizeUsage(BrokerDescription broker) {
         List<ReplicaStatus> replicas = broker.replicas();
         long lagBytes = replicas.stream().mapToLong(ReplicaStatus::backlogBytes).sum();
         long localBytes = replicas.stream().mapToLong(ReplicaStatus::sizeBytes).sum();
-        long lagMs = replicas.stream().mapToLong(ReplicaStatus::backlogAgeMs).max().orElse(0);
+        long lagMs =
+                replicas.stream().mapToLong(ReplicaStatus::backlogAgeMs).max().orElse(0);
         // Uploaded segments are evicted under disk pressure, so their space is available to the backlog.
         long availableBytes = broker.diskUsableBytes() + Math.max(0, localBytes - lagBytes);
         return new Usage(
@@ -134,7 +162,9 @@ public record ClusterStatus(
                 lagBytes,
                 lagMs,
                 broker.diskUsableBytes(),
-                lagMs < UPLOAD_LAG_THRESHOLD_MS || lagBytes == 0 ? null : Long.valueOf((long) ((double) availableBytes / lagBytes * lagMs)),
+                lagMs < UPLOAD_LAG_THRESHOLD_MS || lagBytes == 0
+                        ? null
+                        : Long.valueOf((long) ((double) availableBytes / lagBytes * lagMs)),
                 replicas.stream().mapToInt(ReplicaStatus::damagedSegmentCount).sum(),
                 broker.metrics().getOrDefault("store_errors_total", 0.0).longValue(),
                 broker.lastStoreError());

@@ -1,17 +1,16 @@
 package io.tierlog.cli.operator;
 
-import io.tierlog.cli.support.Units;
-import io.tierlog.metadata.BrokerRegistration;
-import io.tierlog.objectstore.s3.StoreError;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
-
 import io.tierlog.cli.operator.ClusterStatus.Broker;
 import io.tierlog.cli.operator.ClusterStatus.Problem;
 import io.tierlog.cli.operator.ClusterStatus.Topic;
 import io.tierlog.cli.operator.ClusterStatus.Usage;
+import io.tierlog.cli.support.Units;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.objectstore.s3.StoreError;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** Derives the problems of a cluster from its state, the most severe first. */
 final class HealthCheck {
@@ -25,7 +24,8 @@ final class HealthCheck {
         this.topics = topics;
     }
 
-    static List<Problem> findProblems(boolean controllerReachable, List<Broker> brokers, List<Topic> topics, long nowMs) {
+    static List<Problem> findProblems(
+            boolean controllerReachable, List<Broker> brokers, List<Topic> topics, long nowMs) {
         HealthCheck check = new HealthCheck(topics);
         if (!controllerReachable) {
             check.problems.add(new Problem(
@@ -47,7 +47,9 @@ final class HealthCheck {
         check.checkPartitions(
                 partition -> isWritable(partition)
                         && partition.isr().size() >= partition.minIsrSize()
-                        && partition.isr().size() < partition.replicas().size() - partition.addingReplicas().size(),
+                        && partition.isr().size()
+                                < partition.replicas().size()
+                                        - partition.addingReplicas().size(),
                 "under-replicated",
                 "Start or replace the stopped brokers. A running follower rejoins by itself.");
         brokers.forEach(broker -> check.checkBroker(broker, nowMs));
@@ -68,8 +70,13 @@ final class HealthCheck {
         if (!names.isEmpty()) {
             String examples = String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_PARTITION_COUNT)));
             problems.add(new Problem(
-                    "%d %s %s: %s%s".formatted(names.size(), names.size() == 1 ? "partition is" : "partitions are", description,
-                            examples, names.size() > MAX_LISTED_PARTITION_COUNT ? ", ..." : ""),
+                    "%d %s %s: %s%s"
+                            .formatted(
+                                    names.size(),
+                                    names.size() == 1 ? "partition is" : "partitions are",
+                                    description,
+                                    examples,
+                                    names.size() > MAX_LISTED_PARTITION_COUNT ? ", ..." : ""),
                     action));
         }
     }
@@ -79,23 +86,37 @@ final class HealthCheck {
         Usage usage = broker.usage();
         if (usage == null) {
             problems.add(new Problem(
-                    name + (broker.status() == BrokerRegistration.Status.ACTIVE ? " does not answer at " : " is down at ") + broker.address(),
+                    name
+                            + (broker.status() == BrokerRegistration.Status.ACTIVE
+                                    ? " does not answer at "
+                                    : " is down at ")
+                            + broker.address(),
                     "Check its process and its log, and start it again; an empty data directory is allowed."));
             return;
         }
         if (usage.uploadLagMs() >= ClusterStatus.UPLOAD_LAG_THRESHOLD_MS) {
-            problems.add(new Problem(
-                    "%s is %s behind with uploads (%s)".formatted(name, Units.formatDuration(usage.uploadLagMs()), Units.formatBytes(usage.uploadLagBytes())),
-                    "Check the store's errors and bandwidth. Nothing is deleted before its upload; producers are throttled before the disk is full."));
+            problems.add(
+                    new Problem(
+                            "%s is %s behind with uploads (%s)"
+                                    .formatted(
+                                            name,
+                                            Units.formatDuration(usage.uploadLagMs()),
+                                            Units.formatBytes(usage.uploadLagBytes())),
+                            "Check the store's errors and bandwidth. Nothing is deleted before its upload; producers are throttled before the disk is full."));
         }
         StoreError storeError = usage.lastStoreError();
         if (storeError != null && nowMs - storeError.timeMs() < RECENT_ERROR_MS) {
             problems.add(new Problem(
-                    "%s had a store error %s ago: %s".formatted(name, Units.formatDuration(Math.max(0, nowMs - storeError.timeMs())), storeError.message()),
+                    "%s had a store error %s ago: %s"
+                            .formatted(
+                                    name,
+                                    Units.formatDuration(Math.max(0, nowMs - storeError.timeMs())),
+                                    storeError.message()),
                     switch (storeError.reason()) {
                         case ACCESS_DENIED -> "Check the broker's credentials and the bucket policy.";
                         case NOT_FOUND -> "Check that the bucket exists, and run 'tierlog verify'.";
-                        case THROTTLED, TIMED_OUT, UNAVAILABLE -> "Requests are retried. If this lasts, check the store and the network.";
+                        case THROTTLED, TIMED_OUT, UNAVAILABLE ->
+                            "Requests are retried. If this lasts, check the store and the network.";
                     }));
         }
         if (usage.damagedSegmentCount() > 0) {

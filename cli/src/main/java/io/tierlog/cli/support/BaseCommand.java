@@ -1,18 +1,17 @@
 package io.tierlog.cli.support;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import picocli.CommandLine;
-
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import picocli.CommandLine.Help.Visibility;
 
 /** A command whose result is text or, with {@code --json}, one JSON document. Progress and warnings go to stderr. */
 @Command(sortOptions = false, showDefaultValues = false)
@@ -21,7 +20,11 @@ public abstract class BaseCommand implements Callable<Integer> {
     @Spec
     CommandSpec commandSpec;
 
-    @Option(names = "--json", order = 100, showDefaultValue = Visibility.NEVER, description = "Print the result as one JSON document.")
+    @Option(
+            names = "--json",
+            order = 100,
+            showDefaultValue = Visibility.NEVER,
+            description = "Print the result as one JSON document.")
     boolean json;
 
     private boolean resultPrinted;

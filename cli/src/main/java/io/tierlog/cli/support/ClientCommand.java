@@ -1,21 +1,18 @@
 package io.tierlog.cli.support;
 
-import java.net.SocketTimeoutException;
-
-
 import io.tierlog.common.RequestException;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-
-import org.apache.kafka.clients.CommonClientConfigs;
-import org.apache.kafka.common.utils.Utils;
 
 /** A command that talks to a running cluster. */
 public abstract class ClientCommand extends BaseCommand {
@@ -42,7 +39,8 @@ public abstract class ClientCommand extends BaseCommand {
         for (String address : bootstrapServers.split(",", -1)) {
             checkUsage(
                     address.strip().matches(".+:\\d{1,5}"),
-                    "--bootstrap-server must be a comma-separated list of HOST:PORT, but is '" + bootstrapServers + "'");
+                    "--bootstrap-server must be a comma-separated list of HOST:PORT, but is '" + bootstrapServers
+                            + "'");
         }
         Map<String, Object> properties = new HashMap<>();
         if (commandConfigFile != null) {

@@ -1,10 +1,9 @@
 package io.tierlog.cli.support;
 
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-
-import java.nio.file.FileSystemException;
 
 /** Turns exceptions into messages for the user. */
 public final class FailureMessages {

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-
 import java.util.concurrent.Future;
 
 /** Runs blocking calls concurrently. */
@@ -24,7 +23,9 @@ public final class ParallelCalls {
     public static <T, R> List<R> applyToAll(Collection<T> inputs, Call<T, R> call) throws InterruptedException {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             List<R> results = new ArrayList<>();
-            List<Callable<R>> tasks = inputs.stream().<Callable<R>>map(input -> () -> call.applyTo(input)).toList();
+            List<Callable<R>> tasks = inputs.stream()
+                    .<Callable<R>>map(input -> () -> call.applyTo(input))
+                    .toList();
             for (Future<R> result : executor.invokeAll(tasks)) {
                 results.add(result.get());
             }

@@ -1,10 +1,13 @@
 package io.tierlog.objectstore.s3;
 
+import io.tierlog.common.config.NodeConfig;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
 /**
@@ -36,6 +39,20 @@ public record S3Config(
                 endpoint,
                 DEFAULT_ENDPOINT_REGION,
                 StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretAccessKey)),
+                DEFAULT_BASE_TIMEOUT);
+    }
+
+    static S3Config createForNode(NodeConfig node, Map<String, String> environment) {
+        String region = node.storeRegion();
+        if (region == null && node.storeEndpoint() != null) {
+            // Without a region the SDK would query the instance metadata service, which only Amazon's machines have.
+            region = environment.getOrDefault("AWS_REGION", DEFAULT_ENDPOINT_REGION);
+        }
+        return new S3Config(
+                node.storeBucket(),
+                node.storeEndpoint(),
+                region,
+                DefaultCredentialsProvider.builder().build(),
                 DEFAULT_BASE_TIMEOUT);
     }
 

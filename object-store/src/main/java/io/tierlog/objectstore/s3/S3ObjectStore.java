@@ -3,6 +3,7 @@ package io.tierlog.objectstore.s3;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.EOFException;
 import java.io.IOException;
@@ -48,6 +49,11 @@ public final class S3ObjectStore implements ObjectStore {
         executor = new S3CallExecutor(config, metrics);
         uploadedBytes = metrics.createCounter("store_uploaded_bytes_total", "Bytes written to the object store.");
         downloadedBytes = metrics.createCounter("store_downloaded_bytes_total", "Bytes read from the object store.");
+    }
+
+    /** Returns the store of a node, with credentials from the AWS SDK's usual sources. */
+    public static S3ObjectStore create(NodeConfig nodeConfig, Metrics metrics) {
+        return new S3ObjectStore(S3Config.createForNode(nodeConfig, System.getenv()), metrics);
     }
 
     /** Returns the most recent failure, or null if no call has failed. */
@@ -249,13 +255,17 @@ public final class S3ObjectStore implements ObjectStore {
     /** Returns false if the precondition {@code ifNoneMatch} failed. A 409 is a failure: no writer has won yet. */
     private CompletableFuture<Boolean> writeObject(String key, ByteBuffer body, @Nullable String ifNoneMatch) {
         return executor.submitCall("PutObject", key, config.computeTimeout(body.remaining()), (client, timeout) -> {
+            // After a 412, MinIO closes the connection without saying so, which would fail a later call.
+            var override = ifNoneMatch == null
+                    ? timeout
+                    : timeout.toBuilder().putHeader("Connection", "close").build();
             try {
                 client.putObject(
                         request -> request.bucket(bucket)
                                 .key(key)
                                 .ifNoneMatch(ifNoneMatch)
                                 .checksumCRC32C(encodeChecksum(computeChecksum(body)))
-                                .overrideConfiguration(timeout),
+                                .overrideConfiguration(override),
                         createRequestBody(body));
             } catch (S3Exception failure) {
                 if (ifNoneMatch != null && failure.statusCode() == 412) {

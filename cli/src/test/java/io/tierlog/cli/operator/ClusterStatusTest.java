@@ -1,0 +1,107 @@
+package io.tierlog.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.BrokerRegistration.Status;
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.objectstore.s3.StoreError;
+import io.tierlog.server.operator.BrokerDescription;
+import io.tierlog.server.operator.ClusterDescription;
+import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
+import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import io.tierlog.server.operator.ClusterDescription.TopicEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+    private static final UUID TOPIC_ID = new UUID(1, 1);
+    private static final long NOW_MS = 1_000_000;
+
+    @Test
+    void treatsOpenSegmentsAndOldStoreErrorsAsHealthy() {
+        ClusterStatus status =
+                createStatus(true, Status.ACTIVE, describeBroker(0, 0), createPartition(0, 1, false, 1, 2, 3));
+        assertThat(status.healthy()).isTrue();
+        assertThat(status.brokers().getFirst().usage().timeUntilDiskFullMs()).isNull();
+        assertThat(status.listPartitions("events").getFirst().leaderReplica().highWatermark())
+                .isEqualTo(90);
+    }
+
+    @Test
+    void reportsEachPartitionUnderItsWorstProblem() {
+        ClusterStatus status = createStatus(
+                false,
+                Status.FENCED,
+                null,
+                createPartition(0, -1, false),
+                createPartition(1, 2, true),
+                createPartition(2, 2, false, 2),
+                createPartition(3, 2, false, 2, 3));
+        assertThat(status.problems())
+                .extracting(ClusterStatus.Problem::description)
+                .satisfiesExactly(
+                        text -> assertThat(text).contains("controllers"),
+                        text -> assertThat(text).endsWith("without a leader: events-0"),
+                        text -> assertThat(text).endsWith("tail is lost: events-1"),
+                        text -> assertThat(text).endsWith("writes are refused: events-2"),
+                        text -> assertThat(text).endsWith("under-replicated: events-3"),
+                        text -> assertThat(text).startsWith("Broker 1 is down"));
+    }
+
+    @Test
+    void estimatesTimeUntilDiskIsFullFromBacklog() {
+        ClusterStatus status = createStatus(
+                true, Status.ACTIVE, describeBroker(60_000, NOW_MS - 2000), createPartition(0, 1, false, 1, 2, 3));
+        // The backlog grows by 1,000 bytes a minute, into 8,000 free and 2,000 evictable bytes.
+        assertThat(status.brokers().getFirst().usage().timeUntilDiskFullMs()).isEqualTo(600_000);
+        assertThat(StatusCommand.formatStatus(status))
+                .contains("60 s behind with uploads", "10 min", "2 s ago: AccessDenied", "bucket policy");
+    }
+
+    private static BrokerDescription describeBroker(long backlogAgeMs, long errorTimeMs) {
+        return new BrokerDescription(
+                1,
+                20_000,
+                8000,
+                List.of(new ReplicaStatus(new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0)),
+                new TreeMap<>(),
+                new StoreError(errorTimeMs, ObjectStoreException.Reason.ACCESS_DENIED, "AccessDenied"));
+    }
+
+    private static PartitionEntry createPartition(int index, int leaderId, boolean readOnly, Integer... isr) {
+        return new PartitionEntry(
+                index,
+                leaderId,
+                1,
+                List.of(1, 2, 3),
+                List.of(isr),
+                List.of(),
+                List.of(),
+                List.of(),
+                2,
+                readOnly,
+                0,
+                50,
+                2000,
+                List.of());
+    }
+
+    private static ClusterStatus createStatus(
+            boolean controllerReachable, Status status, BrokerDescription broker, PartitionEntry... partitions) {
+        ClusterDescription cluster = new ClusterDescription(
+                new UUID(2, 2),
+                0,
+                NOW_MS,
+                1,
+                controllerReachable,
+                List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status)),
+                List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions))));
+        return ClusterStatus.joinDescriptions(cluster, broker == null ? Map.of() : Map.of(1, broker), NOW_MS);
+    }
+}

@@ -1,0 +1,163 @@
+package io.tierlog.systemtests.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStore.MultipartUpload;
+import io.tierlog.objectstore.ObjectStore.ObjectPage;
+import io.tierlog.objectstore.ObjectStore.ObjectSummary;
+import io.tierlog.objectstore.ObjectStore.UploadedPart;
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.objectstore.ObjectStoreException.Reason;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** The behavior that every {@link ObjectStore} has. The tests share one bucket and use distinct keys. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class ObjectStoreContract {
+    ObjectStore store;
+
+    /** Returns the result, or throws an exception whose cause is the failure. */
+    <T> T awaitResult(CompletableFuture<T> future) {
+        return future.join();
+    }
+
+    @Test
+    void readsObjectAndRangesWithoutMovingBufferPositions() {
+        byte[] content = createContent(300_000);
+        ByteBuffer source = ByteBuffer.allocateDirect(content.length + 7)
+                .position(7)
+                .put(content)
+                .position(7);
+        awaitResult(store.putObject("read/object", source));
+        ByteBuffer destination = ByteBuffer.allocateDirect(200_010).position(10);
+        awaitResult(store.getRange("read/object", 100_000, destination));
+
+        assertThat(awaitResult(store.getObject("read/object"))).isEqualTo(content);
+        assertThat(source.position()).isEqualTo(7);
+        assertThat(destination.position()).isEqualTo(10);
+        assertThat(destination).isEqualTo(ByteBuffer.wrap(content, 100_000, 200_000));
+    }
+
+    @Test
+    void storesEmptyObjectAndKeyWithReservedCharacters() {
+        String key = "names/a b+c=d&e%f";
+        awaitResult(store.putObject(key, ByteBuffer.allocate(0)));
+        assertThat(awaitResult(store.getObject(key))).isEmpty();
+        assertThat(awaitResult(store.listObjects("names/", null)).objects()).containsExactly(new ObjectSummary(key, 0));
+        assertThat(awaitResult(store.deleteObjects(List.of(key)))).isEmpty();
+    }
+
+    @Test
+    void failsOnMissingKeyAndOnRangeBeyondObject() {
+        awaitResult(store.putObject("short/object", ByteBuffer.allocate(100)));
+        assertFailure(store.getObject("short/missing"), Reason.NOT_FOUND);
+        assertFailure(store.getRange("short/missing", 0, ByteBuffer.allocate(1)), Reason.NOT_FOUND);
+        assertFailure(store.getRange("short/object", 50, ByteBuffer.allocate(51)), Reason.UNAVAILABLE);
+        assertFailure(store.getRange("short/object", 100, ByteBuffer.allocate(1)), Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void letsExactlyOneConditionalWriteWin() {
+        List<Boolean> results = IntStream.range(0, 8)
+                .mapToObj(
+                        writer -> store.putObjectIfAbsent("claim/object", ByteBuffer.wrap(new byte[] {(byte) writer})))
+                .toList()
+                .stream()
+                .map(this::awaitResult)
+                .toList();
+        assertThat(results).containsOnlyOnce(true);
+        assertThat(awaitResult(store.getObject("claim/object"))).containsExactly(results.indexOf(true));
+    }
+
+    @Test
+    void publishesMultipartUploadOnCompletionAndAcceptsRepeatedCompletion() {
+        byte[] content = createContent(ObjectStore.MIN_PART_BYTES + 1000);
+        MultipartUpload upload = awaitResult(store.createMultipartUpload("multipart/object"));
+        UploadedPart second =
+                awaitResult(store.uploadPart(upload, 2, ByteBuffer.wrap(content, ObjectStore.MIN_PART_BYTES, 1000)));
+        UploadedPart first =
+                awaitResult(store.uploadPart(upload, 1, ByteBuffer.wrap(content, 0, ObjectStore.MIN_PART_BYTES)));
+        assertFailure(store.getObject("multipart/object"), Reason.NOT_FOUND);
+        assertThat(awaitResult(store.listObjects("multipart/", null)).objects()).isEmpty();
+
+        awaitResult(store.completeMultipartUpload(upload, List.of(first, second)));
+        awaitResult(store.completeMultipartUpload(upload, List.of(first, second)));
+        awaitResult(store.abortMultipartUpload(upload));
+        assertThat(awaitResult(store.getObject("multipart/object"))).isEqualTo(content);
+        assertThat(awaitResult(store.listMultipartUploads("multipart/object"))).isEmpty();
+    }
+
+    @Test
+    void listsAndAbortsOnlyTheUploadsOfOneKey() {
+        MultipartUpload upload = awaitResult(store.createMultipartUpload("abort/object"));
+        MultipartUpload retry = awaitResult(store.createMultipartUpload("abort/object"));
+        awaitResult(store.createMultipartUpload("abort/object-2"));
+        UploadedPart part = awaitResult(store.uploadPart(upload, 1, ByteBuffer.allocate(10)));
+        assertThat(awaitResult(store.listMultipartUploads("abort/object")))
+                .extracting(MultipartUpload::key)
+                .containsExactly("abort/object", "abort/object");
+
+        awaitResult(store.abortMultipartUpload(upload));
+        awaitResult(store.abortMultipartUpload(upload));
+        assertFailure(store.completeMultipartUpload(upload, List.of(part)), Reason.NOT_FOUND);
+        awaitResult(store.abortMultipartUpload(
+                awaitResult(store.listMultipartUploads("abort/object")).getFirst()));
+        assertThat(awaitResult(store.listMultipartUploads("abort/object"))).isEmpty();
+        assertFailure(store.uploadPart(retry, 1, ByteBuffer.allocate(10)), Reason.NOT_FOUND);
+    }
+
+    @Test
+    void listsInPagesAndDeletesInBatches() {
+        List<String> keys = IntStream.range(0, 1050)
+                .mapToObj(index -> "pages/%d/%04d".formatted(index % 3, index))
+                .sorted()
+                .toList();
+        for (int start = 0; start < keys.size(); start += 50) {
+            keys.subList(start, start + 50).stream()
+                    .map(key -> store.putObject(key, ByteBuffer.allocate(1)))
+                    .toList()
+                    .forEach(this::awaitResult);
+        }
+        assertThat(listKeys("pages/")).isEqualTo(keys);
+
+        List<String> batch = new ArrayList<>(keys.subList(0, 999));
+        batch.add("pages/missing");
+        assertThat(awaitResult(store.deleteObjects(batch))).isEmpty();
+        assertThat(listKeys("pages/")).isEqualTo(keys.subList(999, keys.size()));
+    }
+
+    private List<String> listKeys(String prefix) {
+        List<String> keys = new ArrayList<>();
+        String token = null;
+        do {
+            ObjectPage page = awaitResult(store.listObjects(prefix, token));
+            assertThat(page.objects()).hasSizeLessThanOrEqualTo(1000);
+            page.objects().forEach(object -> keys.add(object.key()));
+            token = page.continuationToken();
+        } while (token != null);
+        return keys;
+    }
+
+    private void assertFailure(CompletableFuture<?> call, Reason expectedReason) {
+        Throwable failure = awaitResult(
+                call.handle((_, thrown) -> thrown instanceof CompletionException ? thrown.getCause() : thrown));
+        assertThat(failure).isInstanceOf(ObjectStoreException.class);
+        assertThat(((ObjectStoreException) failure).getReason())
+                .as(failure.getMessage())
+                .isEqualTo(expectedReason);
+    }
+
+    private static byte[] createContent(int byteCount) {
+        byte[] content = new byte[byteCount];
+        new Random(byteCount).nextBytes(content);
+        return content;
+    }
+}
