@@ -110,8 +110,8 @@ public final class GroupCommand {
             members.forEach(member -> member.assignment()
                     .topicPartitions()
                     .forEach(partition -> owners.put(partition, member.clientId() + " " + member.host())));
-            Set<TopicPartition> groupPartitions =
-                    new TreeSet<>(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
+            Set<TopicPartition> groupPartitions = new TreeSet<>(
+                    Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
             groupPartitions.addAll(commits.keySet());
             groupPartitions.addAll(owners.keySet());
             List<Partition> partitions = new ArrayList<>();

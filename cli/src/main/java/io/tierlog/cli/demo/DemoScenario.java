@@ -152,8 +152,8 @@ final class DemoScenario {
                 && status.listPartitions(TOPIC).stream()
                         .allMatch(partition -> partition.metadata().isr().size() == 3)
                 && status.brokers().stream()
-                        .allMatch(broker ->
-                                broker.usage() != null && broker.usage().localBytes() == 0);
+                        .allMatch(broker -> broker.usage() != null
+                                && broker.usage().tiering().usedBytes() == 0);
     }
 
     /** Returns the bytes that the brokers downloaded. */

@@ -1,8 +1,7 @@
 package io.tierlog.cli.node;
 
-import io.tierlog.controller.ControllerProcess;
-
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.controller.ControllerProcess;
 
 /** Starts and formats nodes. */
 public final class NodeProcesses {

@@ -6,7 +6,6 @@ import io.tierlog.cli.support.ParallelCalls;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration;
-import io.tierlog.objectstore.s3.StoreError;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
@@ -14,6 +13,7 @@ import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.tiering.TieringStatus;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -31,8 +31,6 @@ public record ClusterStatus(
         List<Problem> problems,
         List<Broker> brokers,
         List<Topic> topics) {
-    /** A backlog younger than this is the normal delay of uploads, and says nothing about growth. */
-    static final long UPLOAD_LAG_THRESHOLD_MS = 30_000;
 
     /** Something that needs attention, and what to do about it. */
     public record Problem(String description, String action) {}
@@ -48,21 +46,16 @@ public record ClusterStatus(
     /**
      * The local state of a broker.
      *
-     * @param uploadLagBytes the bytes of its replicas that are not yet uploaded, open segments included
      * @param uploadLagMs how long its oldest closed segment has been waiting for an upload
-     * @param timeUntilDiskFullMs an estimate from the backlog's size and age; null while uploads keep up
      */
     public record Usage(
             int leaderCount,
             int replicaCount,
-            long localBytes,
-            long uploadLagBytes,
             long uploadLagMs,
             long diskUsableBytes,
-            @Nullable Long timeUntilDiskFullMs,
             int damagedSegmentCount,
             long storeErrorCount,
-            @Nullable StoreError lastStoreError) {}
+            TieringStatus tiering) {}
 
     /** One topic. */
     public record Topic(String name, boolean internal, List<Partition> partitions) {}
@@ -79,11 +72,10 @@ public record ClusterStatus(
         ParallelCalls.applyToAll(cluster.brokers(), broker -> describeBroker(client, broker)).stream()
                 .flatMap(Optional::stream)
                 .forEach(description -> descriptions.put(description.brokerId(), description));
-        return joinDescriptions(cluster, descriptions, System.currentTimeMillis());
+        return joinDescriptions(cluster, descriptions);
     }
 
-    static ClusterStatus joinDescriptions(
-            ClusterDescription cluster, Map<Integer, BrokerDescription> descriptions, long nowMs) {
+    static ClusterStatus joinDescriptions(ClusterDescription cluster, Map<Integer, BrokerDescription> descriptions) {
         List<Broker> brokers = cluster.brokers().stream()
                 .map(entry -> {
                     BrokerDescription description = descriptions.get(entry.brokerId());
@@ -102,7 +94,7 @@ public record ClusterStatus(
         List<Topic> topics = cluster.topics().stream()
                 .map(entry -> joinTopic(entry, replicas))
                 .toList();
-        List<Problem> problems = HealthCheck.findProblems(cluster.controllerReachable(), brokers, topics, nowMs);
+        List<Problem> problems = HealthCheck.findProblems(cluster.controllerReachable(), brokers, topics);
         return new ClusterStatus(
                 cluster.clusterId(),
                 cluster.generation(),
@@ -149,24 +141,13 @@ public record ClusterStatus(
 
     private static Usage summarizeUsage(BrokerDescription broker) {
         List<ReplicaStatus> replicas = broker.replicas();
-        long lagBytes = replicas.stream().mapToLong(ReplicaStatus::backlogBytes).sum();
-        long localBytes = replicas.stream().mapToLong(ReplicaStatus::sizeBytes).sum();
-        long lagMs =
-                replicas.stream().mapToLong(ReplicaStatus::backlogAgeMs).max().orElse(0);
-        // Uploaded segments are evicted under disk pressure, so their space is available to the backlog.
-        long availableBytes = broker.diskUsableBytes() + Math.max(0, localBytes - lagBytes);
         return new Usage(
                 (int) replicas.stream().filter(ReplicaStatus::leader).count(),
                 replicas.size(),
-                localBytes,
-                lagBytes,
-                lagMs,
+                replicas.stream().mapToLong(ReplicaStatus::backlogAgeMs).max().orElse(0),
                 broker.diskUsableBytes(),
-                lagMs < UPLOAD_LAG_THRESHOLD_MS || lagBytes == 0
-                        ? null
-                        : Long.valueOf((long) ((double) availableBytes / lagBytes * lagMs)),
                 replicas.stream().mapToInt(ReplicaStatus::damagedSegmentCount).sum(),
                 broker.metrics().getOrDefault("store_errors_total", 0.0).longValue(),
-                broker.lastStoreError());
+                broker.tiering());
     }
 }

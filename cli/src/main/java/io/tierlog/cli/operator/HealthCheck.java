@@ -6,8 +6,8 @@ import io.tierlog.cli.operator.ClusterStatus.Topic;
 import io.tierlog.cli.operator.ClusterStatus.Usage;
 import io.tierlog.cli.support.Units;
 import io.tierlog.metadata.BrokerRegistration;
-import io.tierlog.objectstore.s3.StoreError;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import io.tierlog.tiering.TieringStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 /** Derives the problems of a cluster from its state, the most severe first. */
 final class HealthCheck {
     private static final int MAX_LISTED_PARTITION_COUNT = 5;
-    private static final long RECENT_ERROR_MS = 30_000;
+    private static final long UPLOAD_LAG_THRESHOLD_MS = 30_000;
 
     private final List<Topic> topics;
     private final List<Problem> problems = new ArrayList<>();
@@ -24,8 +24,7 @@ final class HealthCheck {
         this.topics = topics;
     }
 
-    static List<Problem> findProblems(
-            boolean controllerReachable, List<Broker> brokers, List<Topic> topics, long nowMs) {
+    static List<Problem> findProblems(boolean controllerReachable, List<Broker> brokers, List<Topic> topics) {
         HealthCheck check = new HealthCheck(topics);
         if (!controllerReachable) {
             check.problems.add(new Problem(
@@ -52,7 +51,7 @@ final class HealthCheck {
                                         - partition.addingReplicas().size(),
                 "under-replicated",
                 "Start or replace the stopped brokers. A running follower rejoins by itself.");
-        brokers.forEach(broker -> check.checkBroker(broker, nowMs));
+        brokers.forEach(broker -> check.checkBroker(broker));
         return List.copyOf(check.problems);
     }
 
@@ -81,7 +80,7 @@ final class HealthCheck {
         }
     }
 
-    private void checkBroker(Broker broker, long nowMs) {
+    private void checkBroker(Broker broker) {
         String name = "Broker " + broker.brokerId();
         Usage usage = broker.usage();
         if (usage == null) {
@@ -94,30 +93,39 @@ final class HealthCheck {
                     "Check its process and its log, and start it again; an empty data directory is allowed."));
             return;
         }
-        if (usage.uploadLagMs() >= ClusterStatus.UPLOAD_LAG_THRESHOLD_MS) {
+        TieringStatus tiering = usage.tiering();
+        if (!tiering.damagedObjects().isEmpty()) {
             problems.add(
                     new Problem(
-                            "%s is %s behind with uploads (%s)"
+                            "%s found %d objects missing or corrupt, among them %s"
                                     .formatted(
                                             name,
-                                            Units.formatDuration(usage.uploadLagMs()),
-                                            Units.formatBytes(usage.uploadLagBytes())),
-                            "Check the store's errors and bandwidth. Nothing is deleted before its upload; producers are throttled before the disk is full."));
+                                            tiering.damagedObjects().size(),
+                                            tiering.damagedObjects().getFirst()),
+                            "Their records are neither served nor skipped. Run 'tierlog verify', and restore the objects in the bucket."));
         }
-        StoreError storeError = usage.lastStoreError();
-        if (storeError != null && nowMs - storeError.timeMs() < RECENT_ERROR_MS) {
+        if (tiering.diskPressure() > 0) {
             problems.add(new Problem(
-                    "%s had a store error %s ago: %s"
+                    "%s is short of disk space: %s of %s are not uploaded, so producers are throttled or refused"
                             .formatted(
                                     name,
-                                    Units.formatDuration(Math.max(0, nowMs - storeError.timeMs())),
-                                    storeError.message()),
-                    switch (storeError.reason()) {
-                        case ACCESS_DENIED -> "Check the broker's credentials and the bucket policy.";
-                        case NOT_FOUND -> "Check that the bucket exists, and run 'tierlog verify'.";
-                        case THROTTLED, TIMED_OUT, UNAVAILABLE ->
-                            "Requests are retried. If this lasts, check the store and the network.";
-                    }));
+                                    Units.formatBytes(tiering.backlogBytes()),
+                                    Units.formatBytes(tiering.capacityBytes())),
+                    "Restore the uploads, or add disk space. Writes recover by themselves as the backlog drains."));
+        }
+        if (tiering.storeFailing()) {
+            problems.add(new Problem(
+                    name + " cannot use the store: " + tiering.lastStoreError(),
+                    "Requests are retried. If this lasts, check the store, the network and the broker's credentials."));
+        }
+        if (usage.uploadLagMs() >= UPLOAD_LAG_THRESHOLD_MS) {
+            problems.add(new Problem(
+                    "%s is %s behind with uploads (%s)"
+                            .formatted(
+                                    name,
+                                    Units.formatDuration(usage.uploadLagMs()),
+                                    Units.formatBytes(tiering.backlogBytes())),
+                    "Check the store's errors and bandwidth. Nothing is deleted before its upload."));
         }
         if (usage.damagedSegmentCount() > 0) {
             problems.add(new Problem(

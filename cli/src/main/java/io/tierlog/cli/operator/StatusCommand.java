@@ -86,10 +86,13 @@ public final class StatusCommand extends ClientCommand {
                     broker.rack(),
                     state,
                     usage.leaderCount() + " of " + usage.replicaCount(),
-                    Units.formatBytes(usage.localBytes()),
-                    Units.formatBytes(usage.uploadLagBytes()) + ", " + Units.formatDuration(usage.uploadLagMs()),
+                    Units.formatBytes(usage.tiering().usedBytes()),
+                    Units.formatBytes(usage.tiering().backlogBytes()) + ", "
+                            + Units.formatDuration(usage.uploadLagMs()),
                     Units.formatBytes(usage.diskUsableBytes()),
-                    usage.timeUntilDiskFullMs() == null ? null : Units.formatDuration(usage.timeUntilDiskFullMs()),
+                    usage.tiering().timeUntilFullMs() < 0
+                            ? null
+                            : Units.formatDuration(usage.tiering().timeUntilFullMs()),
                     usage.storeErrorCount());
         }
         return table;

@@ -6,13 +6,12 @@ import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration.Status;
-import io.tierlog.objectstore.ObjectStoreException;
-import io.tierlog.objectstore.s3.StoreError;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.ClusterDescription.TopicEntry;
+import io.tierlog.tiering.TieringStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,9 +25,9 @@ class ClusterStatusTest {
     @Test
     void treatsOpenSegmentsAndOldStoreErrorsAsHealthy() {
         ClusterStatus status =
-                createStatus(true, Status.ACTIVE, describeBroker(0, 0), createPartition(0, 1, false, 1, 2, 3));
+                createStatus(true, Status.ACTIVE, describeBroker(0, false), createPartition(0, 1, false, 1, 2, 3));
         assertThat(status.healthy()).isTrue();
-        assertThat(status.brokers().getFirst().usage().timeUntilDiskFullMs()).isNull();
+
         assertThat(status.listPartitions("events").getFirst().leaderReplica().highWatermark())
                 .isEqualTo(90);
     }
@@ -55,23 +54,23 @@ class ClusterStatusTest {
     }
 
     @Test
-    void estimatesTimeUntilDiskIsFullFromBacklog() {
-        ClusterStatus status = createStatus(
-                true, Status.ACTIVE, describeBroker(60_000, NOW_MS - 2000), createPartition(0, 1, false, 1, 2, 3));
-        // The backlog grows by 1,000 bytes a minute, into 8,000 free and 2,000 evictable bytes.
-        assertThat(status.brokers().getFirst().usage().timeUntilDiskFullMs()).isEqualTo(600_000);
+    void reportsFailingStoreAndTimeUntilDiskIsFull() {
+        ClusterStatus status =
+                createStatus(true, Status.ACTIVE, describeBroker(60_000, true), createPartition(0, 1, false, 1, 2, 3));
+
         assertThat(StatusCommand.formatStatus(status))
-                .contains("60 s behind with uploads", "10 min", "2 s ago: AccessDenied", "bucket policy");
+                .contains("60 s behind with uploads", "10 min", "cannot use the store: AccessDenied", "credentials");
     }
 
-    private static BrokerDescription describeBroker(long backlogAgeMs, long errorTimeMs) {
+    private static BrokerDescription describeBroker(long backlogAgeMs, boolean storeFailing) {
         return new BrokerDescription(
                 1,
                 20_000,
                 8000,
+                new TieringStatus(
+                        1000, 3000, 10_000, 0, storeFailing ? 600_000 : -1, "AccessDenied", 0, storeFailing, List.of()),
                 List.of(new ReplicaStatus(new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0)),
-                new TreeMap<>(),
-                new StoreError(errorTimeMs, ObjectStoreException.Reason.ACCESS_DENIED, "AccessDenied"));
+                new TreeMap<>());
     }
 
     private static PartitionEntry createPartition(int index, int leaderId, boolean readOnly, Integer... isr) {
@@ -102,6 +101,6 @@ class ClusterStatusTest {
                 controllerReachable,
                 List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status)),
                 List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions))));
-        return ClusterStatus.joinDescriptions(cluster, broker == null ? Map.of() : Map.of(1, broker), NOW_MS);
+        return ClusterStatus.joinDescriptions(cluster, broker == null ? Map.of() : Map.of(1, broker));
     }
 }
