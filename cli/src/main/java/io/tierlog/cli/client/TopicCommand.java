@@ -39,7 +39,7 @@ import picocli.CommandLine.Option;
 public final class TopicCommand {
     private TopicCommand() {}
 
-    private abstract static class SingleTopicCommand extends ClientCommand {
+    abstract static class SingleTopicCommand extends ClientCommand {
         @Option(names = "--topic", order = 0, required = true, paramLabel = "NAME", description = "The topic.")
         String topic;
 

@@ -17,6 +17,8 @@ final class HealthCheck {
     private static final int MAX_LISTED_PARTITION_COUNT = 5;
     private static final long UPLOAD_LAG_THRESHOLD_MS = 30_000;
 
+    private static final float DISK_PRESSURE_THRESHOLD = 0.5f;
+
     private final List<Topic> topics;
     private final List<Problem> problems = new ArrayList<>();
 
@@ -104,14 +106,15 @@ final class HealthCheck {
                                             tiering.damagedObjects().getFirst()),
                             "Their records are neither served nor skipped. Run 'tierlog verify', and restore the objects in the bucket."));
         }
-        if (tiering.diskPressure() > 0) {
-            problems.add(new Problem(
-                    "%s is short of disk space: %s of %s are not uploaded, so producers are throttled or refused"
-                            .formatted(
-                                    name,
-                                    Units.formatBytes(tiering.backlogBytes()),
-                                    Units.formatBytes(tiering.capacityBytes())),
-                    "Restore the uploads, or add disk space. Writes recover by themselves as the backlog drains."));
+        if (tiering.diskPressure() >= DISK_PRESSURE_THRESHOLD) {
+            problems.add(
+                    new Problem(
+                            "%s is short of disk space: %s of %s are not uploaded"
+                                    .formatted(
+                                            name,
+                                            Units.formatBytes(tiering.backlogBytes()),
+                                            Units.formatBytes(tiering.capacityBytes())),
+                            "Restore the uploads, or add disk space. Producers are throttled, then refused, until the backlog drains."));
         }
         if (tiering.storeFailing()) {
             problems.add(new Problem(
