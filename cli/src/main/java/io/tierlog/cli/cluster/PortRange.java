@@ -63,7 +63,7 @@ public final class PortRange implements Closeable {
 
     public static boolean isPortListening(int port) {
         try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(ClusterLayout.HOST, port), 1000);
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 1000);
             return true;
         } catch (IOException _) {
             return false;
@@ -71,6 +71,6 @@ public final class PortRange implements Closeable {
     }
 
     private static ServerSocket bindPort(int port) throws IOException {
-        return new ServerSocket(port, 1, InetAddress.getByName(ClusterLayout.HOST));
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
     }
 }
