@@ -20,7 +20,7 @@ delete_unused_builds() {
 }
 
 run_maven() {
-  MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" mvn -q -B -T 1C -Dmaven.test.skip=true -Djansi.mode=strip "$@" </dev/null
+  MAVEN_OPTS="-XX:TieredStopAtLevel=1 -Djansi.noreset=true ${MAVEN_OPTS:-}" mvn -q -B -T 1C -Dmaven.test.skip=true "$@" </dev/null
 }
 
 create_build() (

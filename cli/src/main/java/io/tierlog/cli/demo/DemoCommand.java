@@ -22,7 +22,7 @@ import picocli.CommandLine.Command;
             "It writes freight events, kills a leader, evicts every local copy and replays the history from the store."
         })
 public final class DemoCommand extends BaseCommand {
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
     @Override
     protected void runCommand() throws Exception {

@@ -33,7 +33,7 @@ final class DemoScenario {
     private static final int PARTITION_COUNT = 6;
     private static final int EVENTS_PER_SECOND = 2000;
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
-    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
     private static final String ROW_FORMAT = "  %6s %13s %10s %9s %11s %11s %8s";
 
     /** What the demo verified. */

@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Reads a topic from offset 0 with a stock consumer, on its own thread, and checks each record. */
 final class EventReader implements AutoCloseable {
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
     private final EventIndex events = new EventIndex();
     private final List<Long> latenciesMs = new ArrayList<>();

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** Waits for conditions on a running cluster. */
 public final class Conditions {
     /** Generous, because tests must pass on a loaded machine with two cores. */
-    public static final Duration TIMEOUT = Duration.ofSeconds(120);
+    public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private Conditions() {}
 
