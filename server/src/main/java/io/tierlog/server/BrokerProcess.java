@@ -1,0 +1,132 @@
+package io.tierlog.server;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.util.internal.PlatformDependent;
+import io.tierlog.broker.Broker;
+import io.tierlog.broker.BrokerConfig;
+import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.system.DirectoryLock;
+import io.tierlog.common.system.SystemEnvironment;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.s3.S3ObjectStore;
+import io.tierlog.server.api.BrokerServices;
+import io.tierlog.server.network.ListenerConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running broker with its client listener, on real threads, sockets and files. */
+public final class BrokerProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerProcess.class);
+    private static final Duration READY_LOG_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+    /** How long a broker keeps answering after the handover, so that its clients learn the new leaders from it. */
+    private static final Duration REDIRECT_PERIOD = Duration.ofMillis(500);
+
+    private static final int MAX_CONNECTIONS = 200_000;
+
+    /** The part of the open file limit that clients may use; segments, replication and the store need the rest. */
+    private static final double CONNECTION_FILE_FRACTION = 0.8;
+
+    /** The part of the direct memory for requests and unwritten responses. */
+    private static final double CLIENT_MEMORY_FRACTION = 0.125;
+
+    /** In closing order. */
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private BrokerProcess() {}
+
+    /** Starts a broker, and returns when it serves clients. It waits for the controllers without a timeout. */
+    public static BrokerProcess start(NodeConfig config) throws IOException, InterruptedException {
+        BrokerProcess process = new BrokerProcess();
+        try {
+            process.startComponents(config);
+            return process;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            process.close();
+            throw e;
+        }
+    }
+
+    /** Hands leadership over, redirects the clients and stops. */
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                LOG.warn("A step of the graceful stop failed", e);
+            }
+        }
+    }
+
+    private void startComponents(NodeConfig config) throws IOException, InterruptedException {
+        resources.push(DirectoryLock.acquire(config.dataDirectory()));
+        SystemEnvironment system = SystemEnvironment.create();
+        NodeEnvironment environment = system.getEnvironment();
+        ObjectStore store = S3ObjectStore.create(config, environment.metrics());
+        // The threads stop first, so that nothing calls a closed store.
+        resources.push(store);
+        resources.push(system);
+
+        Broker broker = Broker.start(environment, BrokerConfig.fromNodeConfig(config), store);
+        waitUntilReady(broker, config);
+        BrokerServices services = new BrokerServices(
+                environment,
+                config,
+                broker.getControllerClient(),
+                broker.getTiering()::getStatus,
+                environment.threads().createWorker("administration", 1, Threads.Priority.BACKGROUND));
+        try {
+            resources.push(KafkaServer.startListener(services, broker.getLogServices(), createListenerConfig(config)));
+        } finally {
+            // The broker is registered, so it hands over even if it cannot listen.
+            resources.push(() -> handOverLeadership(broker));
+        }
+        LOG.info(
+                "Broker {} serves clients on {} with shard.count={}",
+                config.nodeId(),
+                config.listenAddress(),
+                config.shardCount());
+    }
+
+    private static void waitUntilReady(Broker broker, NodeConfig config) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                broker.whenReady().get(READY_LOG_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                return;
+            } catch (TimeoutException e) {
+                LOG.warn(
+                        "Waiting for the registration with an active controller: controllers={}", config.controllers());
+            } catch (ExecutionException e) {
+                throw new IOException("The broker could not start", e.getCause());
+            }
+        }
+    }
+
+    private static void handOverLeadership(Broker broker)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        broker.stopGracefully().get(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        Thread.sleep(REDIRECT_PERIOD);
+    }
+
+    private static ListenerConfig createListenerConfig(NodeConfig config) {
+        int maxConnections = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? (int) Math.min(MAX_CONNECTIONS, system.getMaxFileDescriptorCount() * CONNECTION_FILE_FRACTION)
+                : MAX_CONNECTIONS;
+        return ListenerConfig.createDefault(
+                config.shardCount(),
+                (long) (PlatformDependent.maxDirectMemory() * CLIENT_MEMORY_FRACTION),
+                maxConnections);
+    }
+}
