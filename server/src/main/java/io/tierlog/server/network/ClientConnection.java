@@ -341,7 +341,7 @@ public final class ClientConnection {
                 LOG.error(
                         "Closing the connection of client={} after an unexpected error", ClientConnection.this, cause);
             }
-            close();
+            context.close();
         }
     }
 

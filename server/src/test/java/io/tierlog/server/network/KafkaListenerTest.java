@@ -1,0 +1,335 @@
+package io.tierlog.server.network;
+
+import static io.tierlog.server.network.ScriptedServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.io.Worker;
+import io.tierlog.server.network.ScriptedServer.Request;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KafkaListenerTest {
+    private static final int PRODUCE = 0;
+    private static final int OTHER = 3;
+    private static final int MAX_CONNECTIONS = 8;
+    private static final int MAX_CONNECTION_REQUESTS = 4;
+    private static final int BUDGET_BYTES = 2 << 20;
+    private static final byte[] SMALL = {1, 2, 3};
+
+    private final List<Socket> sockets = new ArrayList<>();
+    private ScriptedServer server;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = new ScriptedServer(createConfig(Duration.ofMinutes(10)));
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        server.close();
+    }
+
+    @Test
+    void pipelinesProduceRequestsAndRespondsInOrder() throws Exception {
+        Socket socket = connect();
+        sendBytes(
+                socket,
+                encodeFrame(PRODUCE, 1, SMALL),
+                encodeFrame(PRODUCE, 2, SMALL),
+                encodeFrame(OTHER, 3, SMALL),
+                encodeFrame(PRODUCE, 4, SMALL));
+        Request first = server.takeRequest();
+        server.takeRequest().respond(SMALL);
+        assertThat(server.startsAnotherRequest()).isFalse();
+        assertThat(socket.getInputStream().available()).isZero();
+
+        first.respond(SMALL);
+        readResponse(socket, 1);
+        readResponse(socket, 2);
+        Request third = server.takeRequest();
+        assertThat(server.startsAnotherRequest()).isFalse();
+        third.respond(SMALL);
+        server.takeRequest().respond(SMALL);
+        readResponse(socket, 3);
+        readResponse(socket, 4);
+    }
+
+    @Test
+    void reassemblesFramesFromAnySplitOfTheInput() throws Exception {
+        Random random = new Random(7);
+        Socket socket = connect();
+        List<byte[]> payloads = new ArrayList<>();
+        ByteArrayOutputStream stream = new ByteArrayOutputStream();
+        for (int requestId = 0; requestId < 300; requestId++) {
+            byte[] payload = new byte[2 + random.nextInt(1 << random.nextInt(1, 21))];
+            random.nextBytes(payload);
+            payloads.add(payload);
+            stream.writeBytes(encodeFrame(random.nextInt(5) == 0 ? OTHER : PRODUCE, requestId, payload));
+        }
+        byte[] input = stream.toByteArray();
+        CompletableFuture<Void> sender = runInBackground(() -> {
+            for (int position = 0; position < input.length; ) {
+                int length = Math.min(input.length - position, 1 + random.nextInt(1 << random.nextInt(1, 19)));
+                socket.getOutputStream().write(input, position, length);
+                position += length;
+            }
+            return null;
+        });
+        for (int requestId = 0; requestId < payloads.size(); requestId++) {
+            Request request = server.takeRequest();
+            request.respond(request.payload);
+            assertThat(readResponse(socket, requestId)).isEqualTo(payloads.get(requestId));
+        }
+        sender.get();
+    }
+
+    @Test
+    void limitsTheRequestsInFlightOfOneConnection() throws Exception {
+        Socket socket = connect();
+        List<Request> requests = new ArrayList<>();
+        for (int requestId = 0; requestId <= MAX_CONNECTION_REQUESTS; requestId++) {
+            sendBytes(socket, encodeFrame(PRODUCE, requestId, SMALL));
+        }
+        for (int count = 0; count < MAX_CONNECTION_REQUESTS; count++) {
+            requests.add(server.takeRequest());
+        }
+        assertThat(server.startsAnotherRequest()).isFalse();
+        requests.forEach(request -> request.respond(SMALL));
+        server.takeRequest().respond(SMALL);
+    }
+
+    @Test
+    void delaysLargeRequestsButNotSmallOnesWhileTheShardBudgetIsExhausted() throws Exception {
+        Socket first = connectToFirstShard();
+        Socket second = connectToFirstShard();
+        Socket third = connectToFirstShard();
+        sendBytes(first, encodeFrame(PRODUCE, 1, new byte[BUDGET_BYTES + 1]));
+        Request holder = server.takeRequest();
+        sendBytes(second, encodeFrame(PRODUCE, 2, new byte[20_000]));
+        assertThat(server.startsAnotherRequest()).isFalse();
+
+        sendBytes(third, encodeFrame(PRODUCE, 3, SMALL));
+        server.takeRequest().respond(SMALL);
+        readResponse(third, 3);
+
+        holder.respond(SMALL);
+        server.takeRequest().respond(SMALL);
+        readResponse(second, 2);
+    }
+
+    @Test
+    void reservesNoMemoryForAnAnnouncedSize() throws Exception {
+        sendBytes(connect(), Arrays.copyOf(encodeFrame(PRODUCE, 1, new byte[4 << 20]), 10));
+        waitUntil(() -> server.getMetric("client_request_bytes") > 0);
+        assertThat(server.getMetric("client_request_bytes")).isLessThan(1024);
+    }
+
+    @Test
+    void evictsAConnectionThatStallsInsideALargeFrame() throws Exception {
+        Socket stalled = connectToFirstShard();
+        Socket healthy = connectToFirstShard();
+        sendBytes(stalled, Arrays.copyOf(encodeFrame(PRODUCE, 1, new byte[4 << 20]), 3 << 20));
+        sendBytes(healthy, encodeFrame(PRODUCE, 2, new byte[50_000]));
+        server.takeRequest().respond(SMALL);
+        readResponse(healthy, 2);
+        assertClosed(stalled);
+        assertThat(server.getMetric("client_connections_evicted_total")).isEqualTo(1);
+    }
+
+    @Test
+    void evictsAConnectionThatDoesNotReadALargeResponse() throws Exception {
+        Socket stalled = connect();
+        sendBytes(stalled, encodeFrame(OTHER, 1, SMALL), encodeFrame(OTHER, 2, SMALL));
+        server.takeRequest().respond(new byte[48 << 20]);
+        waitUntil(() -> server.getMetric("client_connections_evicted_total") == 1);
+        waitUntil(() -> server.getMetric("client_unwritten_bytes") == 0);
+        assertThat(server.startsAnotherRequest()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1,0", "0,0", "7,0", "8388609,0", "1200001,3", "2147483647,0"})
+    void closesOnlyTheConnectionThatSendsAnInvalidSize(int sizeBytes, short apiKey) throws Exception {
+        Socket invalid = connectToFirstShard();
+        Socket valid = connectToFirstShard();
+        sendBytes(
+                invalid,
+                ByteBuffer.allocate(6).putInt(sizeBytes).putShort(apiKey).array());
+        assertClosed(invalid);
+        sendBytes(valid, encodeFrame(OTHER, 1, SMALL));
+        server.takeRequest().respond(SMALL);
+        readResponse(valid, 1);
+    }
+
+    @Test
+    void movesAConnectionWithItsBufferedInputToTheShardThatItWritesTo() throws Exception {
+        Socket socket = connect();
+        sendBytes(socket, encodeFrame(PRODUCE, 1, SMALL));
+        Request first = server.takeRequest();
+        recordWrites(first, 1, true).get();
+        byte[] third = encodeFrame(PRODUCE, 3, SMALL);
+        sendBytes(socket, encodeFrame(PRODUCE, 2, SMALL), Arrays.copyOf(third, 7));
+        assertThat(server.startsAnotherRequest()).isFalse();
+
+        first.respond(SMALL);
+        sendBytes(socket, Arrays.copyOfRange(third, 7, third.length));
+        readResponse(socket, 1);
+        for (int requestId = 2; requestId <= 3; requestId++) {
+            Request request = server.takeRequest();
+            assertThat(request.shardIndex).isEqualTo(1);
+            request.respond(request.payload);
+            assertThat(readResponse(socket, requestId)).isEqualTo(SMALL);
+        }
+    }
+
+    @Test
+    void startsTheRemainingUnacknowledgedRequestsOfADisconnectedProducer() throws Exception {
+        Socket socket = connect();
+        sendBytes(socket, encodeFrame(PRODUCE, 0, SMALL));
+        Request request = server.takeRequest();
+        recordWrites(request, 0, false).get();
+        for (int requestId = 1; requestId < 50; requestId++) {
+            sendBytes(socket, encodeFrame(PRODUCE, requestId, SMALL));
+        }
+        socket.close();
+        for (int requestId = 1; requestId < 50; requestId++) {
+            request.respond(null);
+            request = server.takeRequest();
+            assertThat(request.requestId).isEqualTo(requestId);
+        }
+        request.respond(null);
+    }
+
+    @Test
+    void startsNoRequestDuringTheThrottleTime() throws Exception {
+        Socket socket = connect();
+        sendBytes(socket, encodeFrame(PRODUCE, 1, SMALL));
+        Request first = server.takeRequest();
+        long startNanos = System.nanoTime();
+        first.runOnShard(connection -> connection.throttleRequests(300));
+        first.respond(SMALL);
+        readResponse(socket, 1);
+        sendBytes(socket, encodeFrame(PRODUCE, 2, SMALL));
+        server.takeRequest().respond(SMALL);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(300));
+    }
+
+    @Test
+    void refusesConnectionsBeyondTheLimit() throws Exception {
+        for (int count = 0; count < MAX_CONNECTIONS; count++) {
+            connect();
+        }
+        assertClosed(connect());
+        sockets.getFirst().close();
+        waitUntil(() -> server.getMetric("client_connections") < MAX_CONNECTIONS);
+        Socket socket = connect();
+        sendBytes(socket, encodeFrame(OTHER, 1, SMALL));
+        server.takeRequest().respond(SMALL);
+        readResponse(socket, 1);
+    }
+
+    @Test
+    void closesAnIdleConnectionButNotOneThatAwaitsAResponse() throws Exception {
+        server.close();
+        server = new ScriptedServer(createConfig(Duration.ofSeconds(2)));
+        Socket waiting = connect();
+        sendBytes(waiting, encodeFrame(OTHER, 1, SMALL));
+        Request request = server.takeRequest();
+        assertClosed(connect());
+        request.respond(SMALL);
+        readResponse(waiting, 1);
+    }
+
+    private static ListenerConfig createConfig(Duration idleTimeout) {
+        return new ListenerConfig(
+                MAX_CONNECTIONS,
+                8 << 20,
+                1_200_000,
+                MAX_CONNECTION_REQUESTS,
+                4 << 20,
+                256 << 10,
+                BUDGET_BYTES,
+                BUDGET_BYTES,
+                Duration.ofSeconds(1),
+                idleTimeout);
+    }
+
+    private static CompletableFuture<Void> recordWrites(Request request, int shardIndex, boolean expectsResponse) {
+        CompletableFuture<Void> recorded = new CompletableFuture<>();
+        request.runOnShard(connection -> {
+            connection.recordWriteTarget(shardIndex, expectsResponse);
+            connection.recordWriteTarget(shardIndex, expectsResponse);
+            recorded.complete(null);
+        });
+        return recorded;
+    }
+
+    private static CompletableFuture<Void> runInBackground(Callable<Void> task) {
+        Worker worker = runnable -> Thread.ofPlatform().daemon().start(runnable);
+        return worker.submit(task);
+    }
+
+    private Socket connect() throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout((int) ScriptedServer.TIMEOUT.toMillis());
+        sockets.add(socket);
+        return socket;
+    }
+
+    /** Connections alternate between the two shards. */
+    private Socket connectToFirstShard() throws IOException {
+        Socket socket = connect();
+        connect();
+        return socket;
+    }
+
+    private static byte[] encodeFrame(int apiKey, int requestId, byte[] payload) {
+        return ByteBuffer.allocate(10 + payload.length)
+                .putInt(6 + payload.length)
+                .putShort((short) apiKey)
+                .putInt(requestId)
+                .put(payload)
+                .array();
+    }
+
+    private static void sendBytes(Socket socket, byte[]... parts) throws IOException {
+        ByteArrayOutputStream stream = new ByteArrayOutputStream();
+        Arrays.stream(parts).forEach(stream::writeBytes);
+        stream.writeTo(socket.getOutputStream());
+    }
+
+    private static byte[] readResponse(Socket socket, int expectedRequestId) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        int sizeBytes = input.readInt();
+        assertThat(input.readInt()).isEqualTo(expectedRequestId);
+        return input.readNBytes(sizeBytes - Integer.BYTES);
+    }
+
+    private static void assertClosed(Socket socket) throws IOException {
+        try {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        } catch (SocketException e) {
+            assertThat(e).hasMessageContaining("reset");
+        }
+    }
+}
