@@ -82,6 +82,10 @@ final class AppendOperation implements Runnable {
         return waitForIsr;
     }
 
+    int getTimeoutMs() {
+        return timeoutMs;
+    }
+
     long getEndOffset() {
         return endOffset;
     }
@@ -120,7 +124,7 @@ final class AppendOperation implements Runnable {
         }
     }
 
-    private void releaseBatch() {
+    void releaseBatch() {
         if (batch != null) {
             batch.release();
             batch = null;

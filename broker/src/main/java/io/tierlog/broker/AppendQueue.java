@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Passes the batches for one shard to their partitions in arrival order, and holds them back while the log store is
@@ -78,14 +79,20 @@ final class AppendQueue {
     }
 
     private void executeOperation(AppendOperation operation) {
-        PartitionWriter writer;
+        PartitionWriter writer = null;
         try {
             Replica replica = shard.getReplica(operation.getPartitionId());
             replica.checkLeaderEpoch(operation.getLeaderEpoch());
             writer = replica.requireWriter();
             writer.appendBatch(operation);
         } catch (RequestException e) {
-            operation.failAppend(e);
+            if (writer != null
+                    && (e.getError() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+                            || e.getError() == Errors.UNKNOWN_PRODUCER_ID)) {
+                writer.refuseAfterConfirmation(operation, e);
+            } else {
+                operation.failAppend(e);
+            }
             return;
         }
         writer.awaitAcknowledgement(operation);

@@ -161,18 +161,19 @@ final class PartitionWatch {
             // An equal share of the response lets every cold partition of a wide fetch advance.
             int shareBytes = Math.max(
                     round.getMaxBytes() / part.getWatchCount(), Math.min(MIN_COLD_READ_BYTES, round.getMaxBytes()));
-            ColdReads.Read read = shard.getColdReads()
+            PendingColdReads.Read read = shard.getColdReads()
                     .getRead(
                             part.getClientKey(),
                             current,
                             offset,
                             Math.max(Math.min(position.maxBytes(), shareBytes), 1));
             round.markBacklogged();
-            if (read.getSizeBytes() == 0) {
+            int sizeBytes = read.getSizeBytes(maxBytes);
+            if (sizeBytes == 0) {
                 read.addWatch(this);
                 round.markAwaitingColdRead();
-            } else if (round.reserveRecords(read.getSizeBytes(), position.maxBytes()) && round.takesRecords()) {
-                records = read.takeBatches();
+            } else if (round.reserveRecords(sizeBytes, position.maxBytes()) && round.takesRecords()) {
+                records = read.takeBatches(sizeBytes);
             }
         } else if (round.reserveRecords(range.getSizeBytes(), position.maxBytes())) {
             if (range.getEndOffset() < log.getHighWatermark()) {

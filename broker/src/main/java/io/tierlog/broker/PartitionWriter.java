@@ -89,6 +89,24 @@ final class PartitionWriter {
         }
     }
 
+    /**
+     * Reports a sequence gap only once this leader is confirmed. A replaced one lacks its successor's batches, and the
+     * error would make the producer give up or resend under a new producer epoch.
+     */
+    void refuseAfterConfirmation(AppendOperation operation, RequestException refusal) {
+        operation.releaseBatch();
+        replica.getShard()
+                .getLoop()
+                .handleCompletion(
+                        LeaderRequest.<RequestException>runRequest(
+                                replica,
+                                -1,
+                                operation.getTimeoutMs(),
+                                request -> request.awaitConfirmation(() -> request.completeRequest(refusal))),
+                        operation::failAppend,
+                        failure -> operation.failAppend(replica.createNotLeaderException()));
+    }
+
     void acknowledgeCommitted() {
         acknowledgeBelow(awaitingCommit, log.getHighWatermark());
     }

@@ -35,7 +35,7 @@ final class Shard {
     private final ShardTiering tiering;
     private final ShardReplication replication;
     private final AppendQueue appendQueue;
-    private final ColdReads coldReads;
+    private final PendingColdReads coldReads;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
     private final List<Consumer<MetadataImage>> imageListeners = new CopyOnWriteArrayList<>();
     private @Nullable MetadataImage image;
@@ -47,7 +47,7 @@ final class Shard {
         this.tiering = tiering;
         this.replication = new ShardReplication(context);
         this.appendQueue = new AppendQueue(this);
-        this.coldReads = new ColdReads(context.loop(), config.coldResultBytes());
+        this.coldReads = new PendingColdReads(context.loop(), config.coldResultBytes());
     }
 
     int getIndex() {
@@ -74,7 +74,7 @@ final class Shard {
         return appendQueue;
     }
 
-    ColdReads getColdReads() {
+    PendingColdReads getColdReads() {
         return coldReads;
     }
 

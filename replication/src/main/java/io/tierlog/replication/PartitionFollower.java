@@ -56,6 +56,10 @@ final class PartitionFollower {
     }
 
     void appendBatches(ByteBuf batches, boolean startsSegment) throws CorruptDataException {
+        if (replica.isOverfilled()) {
+            replica.restartRoleLater();
+            return;
+        }
         if (startsSegment) {
             log.closeSegment();
         }
@@ -86,11 +90,11 @@ final class PartitionFollower {
             return;
         }
         LOGGER.debug("Truncating partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
-        replica.rewindLog(() -> log.truncate(position));
+        replica.truncateLog(position);
     }
 
     void resetLog(LogPosition position, byte[] producerSnapshot) {
         LOGGER.debug("Resetting partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
-        replica.rewindLog(() -> log.reset(position, producerSnapshot));
+        replica.resetLog(position, producerSnapshot);
     }
 }

@@ -9,10 +9,11 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -157,10 +158,54 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
         return new LogPosition(log.getLastEpoch(), log.getEndOffset());
     }
 
-    /** Ends the follower's subscription for a truncation or reset, and resumes the role of that time when it is durable. */
-    void rewindLog(Supplier<CompletableFuture<Void>> change) {
+    /** Ends the follower's subscription for a reset, and resumes the role of that time when the reset is durable. */
+    void resetLog(LogPosition position, byte[] producerSnapshot) {
         stopRole();
-        rewindLog(change.get(), this::startRole);
+        rewindLog(log.reset(position, producerSnapshot), this::startRole, this::failFatally);
+    }
+
+    /** As {@link #resetLog}, for a truncation. */
+    void truncateLog(LogPosition position) {
+        int leaderEpoch = getState().leaderEpoch();
+        stopRole();
+        rewindLog(
+                log.truncate(position),
+                this::startRole,
+                failure -> discardDamagedSegment(position.endOffset() - 1, leaderEpoch, failure));
+    }
+
+    /**
+     * Discards the whole segment that a truncation could not cut. It may hold committed records, so the controller must
+     * first stop counting on this replica.
+     */
+    private void discardDamagedSegment(long offset, int leaderEpoch, Throwable cause) {
+        LocalSegment segment = log.findSegment(offset);
+        if (segment == null || !(cause instanceof IOException)) {
+            failFatally(cause);
+            return;
+        }
+        LOGGER.warn(
+                "Discarding partition={} from offset={} on, to copy it from the leader: {}",
+                log.getPartitionId(),
+                segment.getStartOffset(),
+                cause.getMessage());
+        LogPosition segmentStart = new LogPosition(segment.getEpoch(), segment.getStartOffset());
+        rewindLog(
+                context.controller()
+                        .sendRequest(new ControllerRequest.WithdrawReplica(
+                                log.getPartitionId(), leaderEpoch, context.brokerId())),
+                () -> {
+                    if (segmentStart.endOffset() < log.getStartOffset()) {
+                        startRole();
+                    } else {
+                        rewindLog(log.truncate(segmentStart), this::startRole, this::failFatally);
+                    }
+                },
+                failure -> restartRoleLater());
+    }
+
+    private void failFatally(Throwable failure) {
+        context.environment().fatalErrorHandler().accept(failure);
     }
 
     /** Ends the follower's subscription, and subscribes again after a delay. */
@@ -169,7 +214,14 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
         scheduleRetry();
     }
 
-    private void rewindLog(CompletableFuture<Void> change, Runnable nextStep) {
+    /** Returns whether the disk is full although no leader throttles its producers on behalf of this replica. */
+    boolean isOverfilled() {
+        return context.diskPressure().getAsDouble() >= 1
+                && !topic.isInternal()
+                && !getState().isr().contains(context.brokerId());
+    }
+
+    private void rewindLog(CompletableFuture<?> change, Runnable nextStep, Consumer<Throwable> onFailure) {
         rewinding = true;
         context.loop()
                 .handleCompletion(
@@ -182,8 +234,9 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
                             }
                         },
                         failure -> {
+                            rewinding = false;
                             if (!closed) {
-                                context.environment().fatalErrorHandler().accept(failure);
+                                onFailure.accept(failure);
                             }
                         });
     }
@@ -256,13 +309,16 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
                                     log.getPartitionId(),
                                     position,
                                     leaderEpoch);
-                            rewindLog(log.reset(position, snapshot), () -> {
-                                if (partition.state().leaderEpoch() == leaderEpoch) {
-                                    startLeader();
-                                } else {
-                                    startRole();
-                                }
-                            });
+                            rewindLog(
+                                    log.reset(position, snapshot),
+                                    () -> {
+                                        if (partition.state().leaderEpoch() == leaderEpoch) {
+                                            startLeader();
+                                        } else {
+                                            startRole();
+                                        }
+                                    },
+                                    this::failFatally);
                         },
                         failure -> {
                             if (!closed && partition.state().leaderEpoch() == leaderEpoch) {

@@ -11,6 +11,7 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,6 +81,14 @@ final class Elections {
                             .formatted(state.isr(), partitionId));
         }
         moveLeadership(partitionId, partition, chooseLeader(candidates));
+    }
+
+    void withdrawReplica(ControllerRequest.WithdrawReplica request) {
+        Partition partition = entry.requireWritableLeader(request.partitionId(), request.leaderEpoch());
+        PartitionChange change = new PartitionChange(request.partitionId(), partition);
+        change.removeBroker(request.brokerId(), this::hasRecentHeartbeat);
+        change.removeEligibility(request.brokerId());
+        completeChangeWithNewEpoch(change);
     }
 
     void electPreferredLeader(PartitionId partitionId) {

@@ -136,6 +136,7 @@ public final class EntryBuilder {
             case ControllerRequest.AlterPartition alter -> replicaSets.alterPartition(alter);
             case ControllerRequest.ReassignPartition reassign ->
                 replicaSets.reassignPartition(reassign.partitionId(), reassign.targetReplicas());
+            case ControllerRequest.WithdrawReplica withdrawal -> elections.withdrawReplica(withdrawal);
             case ControllerRequest.ResignLeadership resign ->
                 elections.resignLeadership(resign.partitionId(), resign.leaderEpoch());
             case ControllerRequest.ReportLog report -> elections.reportLog(report);

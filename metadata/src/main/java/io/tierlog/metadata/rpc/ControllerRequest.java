@@ -49,6 +49,9 @@ public sealed interface ControllerRequest<R> {
     /** Moves leadership to another ISR member that has sent a heartbeat recently; rejected if there is none. */
     record ResignLeadership(PartitionId partitionId, int leaderEpoch) implements ControllerRequest<Done> {}
 
+    /** Takes a follower out of the ISR and the eligible set, before it discards records that may be committed. */
+    record WithdrawReplica(PartitionId partitionId, int leaderEpoch, int brokerId) implements ControllerRequest<Done> {}
+
     /**
      * The synced end of a replica that has seen {@code leaderEpoch} without a writable leader, and so has stopped
      * following. Reports are input to an election and are not stored; the replica repeats them while the state lasts.

@@ -3,6 +3,7 @@ package io.tierlog.broker;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.storage.batch.RecordBatches;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * memory limits, so that a store outage does not block local ones; at a limit, reads wait in arrival order. Owned by the
  * shard's event loop.
  */
-final class ColdReads {
+final class PendingColdReads {
     /** A read that no fetch has waited for during this time is dropped. */
     private static final int EXPIRY_TICKS = 30;
 
@@ -30,7 +31,7 @@ final class ColdReads {
     private final Budget remoteBudget;
     private final Map<Key, Read> reads = new LinkedHashMap<>();
 
-    ColdReads(EventLoop loop, int limitBytes) {
+    PendingColdReads(EventLoop loop, int limitBytes) {
         this.loop = loop;
         this.localBudget = new Budget(limitBytes);
         this.remoteBudget = new Budget(limitBytes);
@@ -99,17 +100,28 @@ final class ColdReads {
             this.maxBytes = maxBytes;
         }
 
-        /** Returns the size of the batches, or 0 while the read is in progress. */
-        int getSizeBytes() {
-            return batches == null ? 0 : batches.readableBytes();
+        /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
+        int getSizeBytes(int limitBytes) {
+            if (batches == null) {
+                return 0;
+            }
+            int sizeBytes = RecordBatches.getSizeBytes(batches, batches.readerIndex());
+            while (sizeBytes < batches.readableBytes()) {
+                int nextSizeBytes = sizeBytes + RecordBatches.getSizeBytes(batches, batches.readerIndex() + sizeBytes);
+                if (nextSizeBytes > limitBytes) {
+                    break;
+                }
+                sizeBytes = nextSizeBytes;
+            }
+            return sizeBytes;
         }
 
-        /** Ends a completed read and returns its batches, which the caller releases. */
-        ByteBuf takeBatches() {
+        /** Ends a completed read and returns its first {@code sizeBytes}, which the caller releases. */
+        ByteBuf takeBatches(int sizeBytes) {
             ByteBuf result = Objects.requireNonNull(batches);
             batches = null;
             removeRead();
-            return result;
+            return result.writerIndex(result.readerIndex() + sizeBytes);
         }
 
         /** Has {@code watch} marked as changed when the read completes or ends. */

@@ -1,0 +1,88 @@
+package io.tierlog.simulation;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulation.cluster.SimulatedBroker;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.ReplicaLog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Destroys data on one broker's disk, and on another's only after the cluster has made up for the first. */
+final class DiskFaults {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskFaults.class);
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final List<PartitionId> partitions;
+    private final Map<Integer, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+    private @Nullable SimulatedBroker faultyBroker;
+    /** Damage may stay unnoticed until the segment is uploaded. */
+    private final Map<PartitionId, Long> damagedEndOffsets = new HashMap<>();
+
+    DiskFaults(SimulatedCluster cluster, List<PartitionId> partitions) {
+        this.cluster = cluster;
+        this.random = cluster.getSimulation().getRandom();
+        this.partitions = partitions;
+    }
+
+    void eraseDisk(SimulatedBroker broker) {
+        if (claimFault(broker)) {
+            broker.getNode().losePower();
+            broker.getNode().getDisk().erase();
+        }
+    }
+
+    /** Takes a copy of the disk or, if there is one, puts it back. */
+    void rollBackDisk(SimulatedBroker broker) {
+        SimulatedDisk.Snapshot snapshot = snapshots.get(broker.getBrokerId());
+        if (snapshot == null) {
+            snapshots.put(broker.getBrokerId(), broker.getNode().getDisk().takeSnapshot());
+        } else if (claimFault(broker)) {
+            broker.getNode().losePower();
+            broker.getNode().getDisk().restoreSnapshot(snapshot);
+            snapshots.remove(broker.getBrokerId());
+        }
+    }
+
+    /** Changes a byte of a segment file, or shortens it. */
+    void damageSegment(SimulatedBroker broker, PartitionId partitionId) {
+        ReplicaLog log = broker.findLog(partitionId);
+        if (log == null || log.getSegments().isEmpty()) {
+            return;
+        }
+        LocalSegment segment =
+                random.nextBoolean() ? log.getSegments().getLast() : cluster.chooseElement(log.getSegments());
+        SimulatedDisk disk = broker.getNode().getDisk();
+        long sizeBytes = disk.listFiles().contains(segment.getPath()) ? disk.getFileSize(segment.getPath()) : 0;
+        if (sizeBytes == 0 || !claimFault(broker)) {
+            return;
+        }
+        // A later copy of the disk would bring the damage back as a second fault.
+        snapshots.computeIfAbsent(broker.getBrokerId(), brokerId -> disk.takeSnapshot());
+        damagedEndOffsets.merge(partitionId, segment.getEndOffset(), Math::max);
+        LOGGER.info("Damaging {} on brokerId={}", segment.getPath(), broker.getBrokerId());
+        if (random.nextBoolean()) {
+            disk.corruptFile(segment.getPath(), random.nextLong(sizeBytes));
+        } else {
+            disk.truncateFile(segment.getPath(), random.nextLong(sizeBytes));
+        }
+    }
+
+    private boolean claimFault(SimulatedBroker broker) {
+        boolean damageUploaded = partitions.stream()
+                .allMatch(id ->
+                        cluster.getPartition(id).remoteLog().endOffset() >= damagedEndOffsets.getOrDefault(id, 0L));
+        if (faultyBroker != null && !faultyBroker.equals(broker) && !(damageUploaded && cluster.isHealthy())) {
+            return false;
+        }
+        faultyBroker = broker;
+        return true;
+    }
+}

@@ -1,0 +1,130 @@
+package io.tierlog.simulation.client;
+
+import io.tierlog.broker.LogService;
+import io.tierlog.common.PartitionId;
+import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Asks the leaders of one partition, stale ones too, for offsets, and checks the answers against the history. */
+public final class OffsetProber {
+    private static final int TIMEOUT_MS = 2_000;
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final InvariantChecker checker;
+    private final PartitionHistory history;
+    private final PartitionId partitionId;
+    private boolean running;
+
+    public OffsetProber(SimulatedCluster cluster, InvariantChecker checker, PartitionId partitionId) {
+        this.cluster = cluster;
+        this.simulation = cluster.getSimulation();
+        this.checker = checker;
+        this.history = checker.getHistory(partitionId);
+        this.partitionId = partitionId;
+    }
+
+    public void startProbing() {
+        running = true;
+        scheduleProbe();
+    }
+
+    public void stopProbing() {
+        running = false;
+    }
+
+    /** Checks timestamp look-ups against the history, which must be complete, while nothing is written or deleted. */
+    public void checkTimestamps() {
+        long earliestOffset = awaitOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        long timestamp = TestRecords.TIMESTAMP_RANGE
+                - 1
+                - simulation
+                        .getRandom()
+                        .nextInt(simulation.getRandom().nextBoolean() ? 2_000 : TestRecords.TIMESTAMP_RANGE);
+        long expectedOffset = -1;
+        long expectedMaxOffset = -1;
+        long maxTimestamp = -1;
+        for (Map.Entry<Long, Long> entry :
+                history.getRecordIdsByOffset().tailMap(earliestOffset).entrySet()) {
+            long recordTimestamp = TestRecords.getTimestamp(entry.getValue());
+            if (expectedOffset < 0 && recordTimestamp >= timestamp) {
+                expectedOffset = entry.getKey();
+            }
+            if (recordTimestamp > maxTimestamp) {
+                maxTimestamp = recordTimestamp;
+                expectedMaxOffset = entry.getKey();
+            }
+        }
+        long offset = awaitOffset(timestamp);
+        long maxOffset = awaitOffset(ListOffsetsRequest.MAX_TIMESTAMP);
+        if (awaitOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP) == earliestOffset) {
+            history.checkCondition(
+                    offset == expectedOffset, "timestamp=%d gave offset=%d, not %d", timestamp, offset, expectedOffset);
+            history.checkCondition(
+                    maxOffset == expectedMaxOffset,
+                    "The highest timestamp gave offset=%d, not %d",
+                    maxOffset,
+                    expectedMaxOffset);
+        }
+    }
+
+    /** Runs until a leader answers ListOffsets for {@code timestamp}. */
+    public long awaitOffset(long timestamp) {
+        return cluster.awaitLeaderCall(
+                        partitionId, service -> service.listOffset(partitionId, -1, timestamp, TIMEOUT_MS))
+                .offset();
+    }
+
+    private void scheduleProbe() {
+        simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(20, 500)), () -> {
+            if (running) {
+                sendProbe();
+                scheduleProbe();
+            }
+        });
+    }
+
+    private void sendProbe() {
+        long earliestOffset = history.getReportedEarliestOffset();
+        long latestOffset = history.getReportedLatestOffset();
+        switch (simulation.getRandom().nextInt(4)) {
+            case 0 ->
+                listOffset(
+                        ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                        listed -> history.observeEarliestOffset(listed.offset(), earliestOffset));
+            case 1 -> {
+                long timestamp = simulation.getRandom().nextInt(TestRecords.TIMESTAMP_RANGE);
+                listOffset(timestamp, listed -> {
+                    Long recordId = history.getRecordIdsByOffset().get(listed.offset());
+                    history.checkCondition(
+                            recordId == null
+                                    || (listed.timestamp() == TestRecords.getTimestamp(recordId)
+                                            && listed.timestamp() >= timestamp),
+                            "timestamp=%d gave %s",
+                            timestamp,
+                            listed);
+                    history.checkCondition(
+                            listed.offset() < 0 || listed.offset() >= earliestOffset,
+                            "timestamp=%d gave the deleted offset=%d",
+                            timestamp,
+                            listed.offset());
+                    checker.checkCommitted(partitionId, listed.offset() + 1);
+                });
+            }
+            default ->
+                listOffset(ListOffsetsRequest.LATEST_TIMESTAMP, listed -> {
+                    checker.checkCommitted(partitionId, listed.offset());
+                    history.observeLatestOffset(listed.offset(), latestOffset);
+                });
+        }
+    }
+
+    private void listOffset(long timestamp, Consumer<LogService.ListedOffset> check) {
+        cluster.callLeader(partitionId, service -> service.listOffset(partitionId, -1, timestamp, TIMEOUT_MS))
+                .thenAccept(listed -> simulation.schedule(Duration.ZERO, () -> check.accept(listed)));
+    }
+}

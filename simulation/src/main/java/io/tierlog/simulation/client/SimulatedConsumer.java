@@ -1,0 +1,238 @@
+package io.tierlog.simulation.client;
+
+import io.tierlog.broker.ReadSession;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.cluster.ClientConnection;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer that reads some partitions from one broker at a time, with random fetch parameters, with or without a
+ * session, and checks every response. It sends no leader epoch, so nothing protects it from a stale leader.
+ */
+public final class SimulatedConsumer {
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final InvariantChecker checker;
+    private final String name;
+    private final Map<PartitionId, Long> positions = new LinkedHashMap<>();
+    private final String rack;
+    private final boolean usesSession;
+    private @Nullable Session session;
+    private int preferredBrokerId = -1;
+    private boolean running;
+
+    /** The state of one connection, of which {@code readSession} belongs to the broker. */
+    private static final class Session {
+        private final ClientConnection connection;
+        private final Set<PartitionId> partitions;
+        private final Map<PartitionId, Long> sentPositions = new HashMap<>();
+        private @Nullable ReadSession readSession;
+        private int remainingFetchCount;
+
+        Session(ClientConnection connection, Set<PartitionId> partitions, int fetchCount) {
+            this.connection = connection;
+            this.partitions = partitions;
+            this.remainingFetchCount = fetchCount;
+        }
+    }
+
+    public SimulatedConsumer(
+            SimulatedCluster cluster, InvariantChecker checker, String name, List<PartitionId> partitions) {
+        this.cluster = cluster;
+        this.simulation = cluster.getSimulation();
+        this.checker = checker;
+        this.name = name;
+        this.rack = simulation.getRandom().nextInt(4) == 0
+                ? cluster.chooseElement(cluster.getBrokers()).getRack()
+                : "";
+        this.usesSession = simulation.getRandom().nextBoolean();
+        partitions.forEach(partitionId -> positions.put(partitionId, 0L));
+    }
+
+    public void startConsuming() {
+        running = true;
+        openSession();
+    }
+
+    public void stopConsuming() {
+        running = false;
+    }
+
+    /** Moves to a random offset that is known to exist or to have existed. */
+    public void seekRandomly() {
+        positions.replaceAll((partitionId, position) -> {
+            NavigableMap<Long, Long> records = checker.getHistory(partitionId).getRecordIdsByOffset();
+            return Objects.requireNonNullElse(
+                    records.floorKey(simulation.getRandom().nextLong(Math.min(position, 10_000) + 1)), 0L);
+        });
+    }
+
+    /** Returns whether this consumer has passed every record that any client knows of. */
+    public boolean hasReadEverything() {
+        return positions.entrySet().stream()
+                .allMatch(entry -> checker.getHistory(entry.getKey())
+                                .getRecordIdsByOffset()
+                                .ceilingKey(entry.getValue())
+                        == null);
+    }
+
+    private void openSession() {
+        if (!running) {
+            return;
+        }
+        PartitionId chosen = cluster.chooseElement(List.copyOf(positions.keySet()));
+        ClientConnection connection =
+                preferredBrokerId > 0 ? cluster.connectToBroker(preferredBrokerId) : cluster.connectToLeader(chosen);
+        preferredBrokerId = -1;
+        session = new Session(
+                connection,
+                new LinkedHashSet<>(positions.keySet()),
+                1 + simulation.getRandom().nextInt(30));
+        sendFetch(session);
+    }
+
+    private void sendFetch(Session current) {
+        RandomGenerator random = simulation.getRandom();
+        int maxBytes = random.nextInt(4) == 0 ? random.nextInt(2_000) : 1 << 20;
+        int partitionMaxBytes = random.nextInt(4) == 0 ? random.nextInt(2_000) : 1 << 20;
+        ReadSession.FetchOptions options = new ReadSession.FetchOptions(
+                random.nextInt(5) == 0 ? 3_000 : 1, maxBytes, random.nextInt(5) == 0 ? 0 : 300, true, rack);
+        Map<PartitionId, Long> updates = new LinkedHashMap<>();
+        List<PartitionId> removals = current.sentPositions.keySet().stream()
+                .filter(id -> !current.partitions.contains(id))
+                .sorted()
+                .toList();
+        removals.forEach(current.sentPositions::remove);
+        for (PartitionId partitionId : current.partitions) {
+            Long position = Objects.requireNonNull(positions.get(partitionId));
+            if (!position.equals(current.sentPositions.put(partitionId, position)) || !usesSession) {
+                updates.put(partitionId, position);
+            }
+        }
+        CompletableFuture<List<ReadSession.PartitionRead>> response = current.connection.callBroker(
+                service -> {
+                    ReadSession readSession =
+                            current.readSession != null ? current.readSession : service.openReadSession(name);
+                    current.readSession = usesSession ? readSession : null;
+                    removals.forEach(readSession::removePartition);
+                    updates.forEach((partitionId, offset) ->
+                            readSession.updatePartition(partitionId, offset, -1, -1, partitionMaxBytes));
+                    CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();
+                    readSession.fetchRecords(options, result -> {
+                        if (!usesSession) {
+                            readSession.close();
+                        }
+                        reads.complete(result);
+                    });
+                    return reads;
+                },
+                FETCH_TIMEOUT);
+        // A scheduled task lets a failed check escape, which a dependent stage of the future would swallow.
+        response.whenComplete((reads, failure) -> simulation.schedule(Duration.ofMillis(random.nextInt(1, 30)), () -> {
+            if (failure == null) {
+                handleResponse(current, reads, maxBytes);
+            }
+            if (failure == null
+                    && running
+                    && !current.partitions.isEmpty()
+                    && preferredBrokerId < 0
+                    && --current.remainingFetchCount > 0) {
+                sendFetch(current);
+            } else {
+                closeSession(current);
+            }
+        }));
+    }
+
+    private void closeSession(Session current) {
+        current.connection.sendRequest(service -> {
+            if (current.readSession != null) {
+                current.readSession.close();
+            }
+        });
+        current.connection.close();
+        simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(10, 100)), this::openSession);
+    }
+
+    private void handleResponse(Session current, List<ReadSession.PartitionRead> reads, int maxBytes) {
+        long totalBytes = 0;
+        int batchCount = 0;
+        for (ReadSession.PartitionRead read : reads) {
+            PartitionHistory history = checker.getHistory(read.partitionId());
+            long fetchOffset = Objects.requireNonNull(current.sentPositions.get(read.partitionId()));
+            totalBytes += read.records().readableBytes();
+            if (read.error() == Errors.OFFSET_OUT_OF_RANGE) {
+                long logStartOffset =
+                        cluster.getPartition(read.partitionId()).remoteLog().logStartOffset();
+                history.checkCondition(
+                        fetchOffset < logStartOffset,
+                        "fetchOffset=%d was reported out of range (logStartOffset=%d)",
+                        fetchOffset,
+                        logStartOffset);
+                positions.replace(read.partitionId(), fetchOffset, logStartOffset);
+            } else if (read.error() != Errors.NONE) {
+                current.partitions.remove(read.partitionId());
+            } else {
+                preferredBrokerId = Math.max(preferredBrokerId, read.preferredReplicaId());
+                batchCount += checkRecords(history, read, fetchOffset);
+            }
+            read.records().release();
+            history.checkCondition(
+                    totalBytes <= maxBytes || batchCount == 1,
+                    "A response of %d batches has %d bytes, above maxBytes=%d",
+                    batchCount,
+                    totalBytes,
+                    maxBytes);
+        }
+    }
+
+    private int checkRecords(PartitionHistory history, ReadSession.PartitionRead read, long fetchOffset) {
+        RemoteLog remoteLog = cluster.getPartition(read.partitionId()).remoteLog();
+        long position = fetchOffset;
+        int batchCount = 0;
+        for (RecordBatch batch :
+                MemoryRecords.readableRecords(read.records().nioBuffer()).batches()) {
+            batch.ensureValid();
+            batchCount++;
+            position = remoteLog.skipGaps(position);
+            history.checkCondition(
+                    batch.baseOffset() <= position && position <= batch.lastOffset(),
+                    "Expected offset=%d, but got a batch of [%d, %d]",
+                    position,
+                    batch.baseOffset(),
+                    batch.lastOffset());
+            history.checkCondition(
+                    batch.lastOffset() < read.highWatermark(),
+                    "offset=%d was served with highWatermark=%d",
+                    batch.lastOffset(),
+                    read.highWatermark());
+            checker.checkCommitted(read.partitionId(), batch.nextOffset());
+            for (Record logRecord : batch) {
+                history.observeRecord(logRecord.offset(), logRecord.value().getLong());
+            }
+            position = batch.nextOffset();
+        }
+        positions.replace(read.partitionId(), fetchOffset, position);
+        return batchCount;
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.simulation.client;
+
+import org.jspecify.annotations.NullMarked;

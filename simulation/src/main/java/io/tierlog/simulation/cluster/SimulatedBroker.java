@@ -1,0 +1,127 @@
+package io.tierlog.simulation.cluster;
+
+import io.tierlog.broker.Broker;
+import io.tierlog.broker.BrokerConfig;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.simulatedio.SimulatedNode;
+import io.tierlog.simulatedio.Simulation;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.StorageConfig;
+import io.tierlog.tiering.TieringConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** One broker machine, and the production broker that runs on it. */
+public final class SimulatedBroker {
+    public static final Path DATA_DIRECTORY = Path.of("/data");
+
+    private final Simulation simulation;
+    private final SimulatedNode node;
+    private final int brokerId;
+    private final List<Endpoint> controllers;
+    private OptionalLong capacityBytes = OptionalLong.empty();
+    private Duration producerExpiration = Duration.ofDays(7);
+    private @Nullable Broker broker;
+    private int shardCount;
+
+    SimulatedBroker(Simulation simulation, int brokerId, List<Endpoint> controllers) {
+        this.simulation = simulation;
+        this.node = simulation.createNode("broker-" + brokerId);
+        this.brokerId = brokerId;
+        this.controllers = controllers;
+    }
+
+    public int getBrokerId() {
+        return brokerId;
+    }
+
+    public SimulatedNode getNode() {
+        return node;
+    }
+
+    public String getRack() {
+        return "rack-" + brokerId % 3;
+    }
+
+    /** Sets {@code local.capacity.bytes} for the following starts. */
+    public void setCapacityBytes(long newCapacityBytes) {
+        capacityBytes = OptionalLong.of(newCapacityBytes);
+    }
+
+    /** Sets {@code producer.id.expiration.ms} for the following starts. */
+    public void setProducerExpiration(Duration expiration) {
+        producerExpiration = expiration;
+    }
+
+    /** Starts the broker unless it runs. The shard count varies from start to start. */
+    public void startBroker() {
+        if (node.isRunning()) {
+            return;
+        }
+        node.getDisk().cancelScheduledCrash();
+        NodeEnvironment environment = node.start();
+        shardCount = shardCount == 0 || simulation.getRandom().nextInt(4) == 0
+                ? 1 + simulation.getRandom().nextInt(2)
+                : shardCount;
+        Endpoint replicationAddress = new Endpoint(node.getName(), 9142);
+        BrokerConfig config = new BrokerConfig(
+                brokerId,
+                controllers,
+                DATA_DIRECTORY,
+                new Endpoint(node.getName(), 9092),
+                replicationAddress,
+                replicationAddress,
+                getRack(),
+                shardCount,
+                StorageConfig.createTiny(DATA_DIRECTORY, shardCount, producerExpiration),
+                TieringConfig.createMinimal(DATA_DIRECTORY, capacityBytes),
+                32 << 10);
+        try {
+            broker = Broker.start(
+                    environment, config, simulation.getObjectStore().createClient(node));
+        } catch (IOException e) {
+            throw new AssertionError("brokerId=%d cannot start (seed=%d)".formatted(brokerId, simulation.getSeed()), e);
+        }
+    }
+
+    /** Hands leadership over and then ends the process, as SIGTERM does. */
+    public void stopGracefully() {
+        Broker stopping = findReadyBroker();
+        if (stopping == null) {
+            node.crash();
+            return;
+        }
+        stopping.stopGracefully()
+                .whenComplete((ignored, failure) -> simulation.schedule(Duration.ofMillis(10), () -> {
+                    if (stopping.equals(broker)) {
+                        node.crash();
+                    }
+                }));
+    }
+
+    /** Returns the running broker if it has registered, and otherwise null. */
+    public @Nullable Broker findReadyBroker() {
+        return node.isRunning() && broker != null && broker.whenReady().isDone() ? broker : null;
+    }
+
+    /** Returns the log of a partition, if the broker is ready and has one. */
+    public @Nullable ReplicaLog findLog(PartitionId partitionId) {
+        Broker ready = findReadyBroker();
+        if (ready != null) {
+            for (ReplicaLog log : ready.getStorage()
+                    .getLogStore(partitionId.getShardIndex(shardCount))
+                    .getLogs()) {
+                if (log.getPartitionId().equals(partitionId)) {
+                    return log;
+                }
+            }
+        }
+        return null;
+    }
+}

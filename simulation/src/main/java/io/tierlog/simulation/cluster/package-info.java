@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.simulation.cluster;
+
+import org.jspecify.annotations.NullMarked;
