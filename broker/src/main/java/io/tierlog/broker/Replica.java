@@ -216,6 +216,7 @@ final class Replica implements ReplicatedLog.Listener {
     @Override
     public void onCommitted() {
         if (writer != null) {
+            tieredLog.onMarkerCommitted();
             writer.acknowledgeCommitted();
         }
         notifyWatches();

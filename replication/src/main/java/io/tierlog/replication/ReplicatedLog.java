@@ -121,6 +121,10 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
         // Only a closed segment can be repaired, and only the leader decides where a segment ends.
         if (leader != null && !segment.isClosed()) {
             log.closeSegment();
+        } else if (follower != null && !segment.isClosed()) {
+            stopRole();
+            discardDamagedSegment(segment.getStartOffset(), getState().leaderEpoch());
+            return;
         }
         if (repairer == null) {
             repairer = new SegmentRepairer(shard, this);
@@ -168,27 +172,29 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
     void truncateLog(LogPosition position) {
         int leaderEpoch = getState().leaderEpoch();
         stopRole();
-        rewindLog(
-                log.truncate(position),
-                this::startRole,
-                failure -> discardDamagedSegment(position.endOffset() - 1, leaderEpoch, failure));
+        rewindLog(log.truncate(position), this::startRole, failure -> {
+            if (failure instanceof IOException) {
+                discardDamagedSegment(position.endOffset() - 1, leaderEpoch);
+            } else {
+                failFatally(failure);
+            }
+        });
     }
 
     /**
-     * Discards the whole segment that a truncation could not cut. It may hold committed records, so the controller must
-     * first stop counting on this replica.
+     * Makes a follower copy a damaged segment again that cannot be repaired, because it is open or must be cut. It may hold
+     * committed records, so the controller must first stop counting on this replica.
      */
-    private void discardDamagedSegment(long offset, int leaderEpoch, Throwable cause) {
+    private void discardDamagedSegment(long offset, int leaderEpoch) {
         LocalSegment segment = log.findSegment(offset);
-        if (segment == null || !(cause instanceof IOException)) {
-            failFatally(cause);
+        if (segment == null) {
+            startRole();
             return;
         }
         LOGGER.warn(
-                "Discarding partition={} from offset={} on, to copy it from the leader: {}",
+                "Discarding partition={} from offset={} on, to copy a damaged segment from the leader",
                 log.getPartitionId(),
-                segment.getStartOffset(),
-                cause.getMessage());
+                segment.getStartOffset());
         LogPosition segmentStart = new LogPosition(segment.getEpoch(), segment.getStartOffset());
         rewindLog(
                 context.controller()

@@ -25,6 +25,9 @@ public interface TieredLog {
     /** Starts the leader's work. The local log is valid, and continues the remote chain. */
     void startLeading(int leaderEpoch);
 
+    /** Reports that the leader's marker is committed, so that the segment which it closed ends there on every replica. */
+    void onMarkerCommitted();
+
     void stopLeading();
 
     /** Reports a higher high watermark, or a newly closed or damaged segment. It is on the hot path and must be cheap. */

@@ -51,6 +51,7 @@ final class TieredReplica implements TieredLog, ReplicaContext {
     private long lastEarlyCloseNanos;
     private boolean earlyCloseScheduled;
     private boolean logChanged;
+    private boolean markerCommitted;
     private boolean closed;
 
     TieredReplica(TieringShard shard, ReplicaLog log) {
@@ -80,7 +81,18 @@ final class TieredReplica implements TieredLog, ReplicaContext {
     }
 
     @Override
+    public void onMarkerCommitted() {
+        markerCommitted = true;
+    }
+
+    @Override
+    public boolean isMarkerCommitted() {
+        return markerCommitted;
+    }
+
+    @Override
     public void stopLeading() {
+        markerCommitted = false;
         if (leadership != null) {
             leadership.uploads().stopUploads();
             leadership = null;

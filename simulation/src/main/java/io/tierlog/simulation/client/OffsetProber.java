@@ -41,7 +41,7 @@ public final class OffsetProber {
     public void checkTimestamps() {
         long earliestOffset = awaitOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
         long timestamp = TestRecords.TIMESTAMP_RANGE
-                - 1
+                - 1L
                 - simulation
                         .getRandom()
                         .nextInt(simulation.getRandom().nextBoolean() ? 2_000 : TestRecords.TIMESTAMP_RANGE);

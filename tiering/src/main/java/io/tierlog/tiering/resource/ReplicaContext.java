@@ -22,6 +22,9 @@ public interface ReplicaContext {
 
     boolean isClosed();
 
+    /** Returns whether this replica leads and its marker is committed. */
+    boolean isMarkerCommitted();
+
     /** Makes every part re-examine the state, in a later task of the event loop. */
     void requestEvaluation();
 

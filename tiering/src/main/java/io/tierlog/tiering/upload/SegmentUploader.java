@@ -98,7 +98,7 @@ final class SegmentUploader {
         while (window.size() < MAX_WINDOW_SIZE) {
             long offset = window.isEmpty() ? replica.getRemoteLog().endOffset() : window.getLast().endOffset;
             LocalSegment segment = log.findSegment(offset);
-            if (segment == null || !segment.isClosed() || segment.getEndOffset() > log.getHighWatermark()) {
+            if (segment == null || !isFinal(segment)) {
                 return;
             }
             if (segment.getStartOffset() != offset) {
@@ -114,6 +114,18 @@ final class SegmentUploader {
             }
             window.add(new PendingSegment(segment, resources.context.createBackoff()));
         }
+    }
+
+    /**
+     * Returns whether every future leader has this segment with the same end. An uncommitted marker proves no end: a
+     * replica with more records of the segment's epoch may still be elected.
+     */
+    private boolean isFinal(LocalSegment segment) {
+        long highWatermark = replica.getLog().getHighWatermark();
+        return segment.isClosed()
+                && (segment.getEndOffset() < highWatermark
+                        || (segment.getEndOffset() == highWatermark
+                                && (segment.getEpoch() == leaderEpoch || replica.isMarkerCommitted())));
     }
 
     private void startUpload(PendingSegment pending) {
