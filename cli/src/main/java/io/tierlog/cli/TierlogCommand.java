@@ -9,6 +9,7 @@ import io.tierlog.cli.demo.DemoCommand;
 import io.tierlog.cli.node.FormatCommand;
 import io.tierlog.cli.node.ServerCommand;
 import io.tierlog.cli.node.StoreCommand;
+import io.tierlog.cli.operator.ControllerCommand;
 import io.tierlog.cli.operator.FlushCommand;
 import io.tierlog.cli.operator.StatusCommand;
 import io.tierlog.cli.support.BaseCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             GroupCommand.class,
             ProduceCommand.class,
             ConsumeCommand.class,
+            ControllerCommand.class,
             StoreCommand.class
         })
 public final class TierlogCommand {

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
-    private static final long STATUS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long CONNECTION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
     private static final Duration LEADERSHIP_RESTART_DELAY = Duration.ofMillis(20);
 

@@ -4,38 +4,32 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.system.DirectoryLock;
+import io.tierlog.common.system.FileSystemDisk;
 import io.tierlog.common.system.SystemEnvironment;
 import io.tierlog.controller.raft.RaftConfig;
 import io.tierlog.controller.raft.RatisConsensusLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.s3.S3Config;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import java.io.IOException;
 import java.util.Locale;
 
 /** A controller on real threads, sockets and files, with Ratis as its consensus log and S3 as its store. */
 public final class ControllerProcess implements AutoCloseable {
+    private final DirectoryLock directoryLock;
     private final SystemEnvironment system;
     private final ObjectStore store;
     private final RatisConsensusLog log;
     private final Controller controller;
 
-    private ControllerProcess(NodeConfig config) {
+    private ControllerProcess(NodeConfig config) throws IOException {
+        RaftConfig raftConfig = createRaftConfig(config);
+        this.directoryLock = DirectoryLock.acquire(config.dataDirectory());
         this.system = SystemEnvironment.create();
         NodeEnvironment environment = system.getEnvironment();
-        this.store = new S3ObjectStore(
-                new S3Config(
-                        config.storeBucket(),
-                        config.storeEndpoint(),
-                        config.storeRegion() == null && config.storeEndpoint() != null
-                                ? S3Config.DEFAULT_ENDPOINT_REGION
-                                : config.storeRegion(),
-                        software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider.builder()
-                                .build(),
-                        S3Config.DEFAULT_BASE_TIMEOUT),
-                environment.metrics());
-        this.log = new RatisConsensusLog(environment, createRaftConfig(config));
+        this.store = S3ObjectStore.create(config, environment.metrics());
+        this.log = new RatisConsensusLog(environment, raftConfig);
         this.controller =
                 new Controller(environment, ControllerConfig.createDefault(config.listenAddress()), log, store);
     }
@@ -57,8 +51,9 @@ public final class ControllerProcess implements AutoCloseable {
      * same {@code controllers}, and the quorum forms when they have started.
      */
     public static void format(NodeConfig config) throws IOException {
-        try (SystemEnvironment system = SystemEnvironment.create()) {
-            RatisConsensusLog.formatMember(system.getEnvironment().disk(), createRaftConfig(config));
+        RaftConfig raftConfig = createRaftConfig(config);
+        try (DirectoryLock _ = DirectoryLock.acquire(config.dataDirectory())) {
+            RatisConsensusLog.formatMember(new FileSystemDisk(), raftConfig);
         }
     }
 
@@ -67,16 +62,18 @@ public final class ControllerProcess implements AutoCloseable {
      * claimed generation. It is called for one controller; the others start with empty directories and join unaided.
      */
     public static void formatFromImage(NodeConfig config, MetadataImage image) throws IOException {
-        try (SystemEnvironment system = SystemEnvironment.create()) {
+        RaftConfig raftConfig = createRaftConfig(config);
+        try (DirectoryLock _ = DirectoryLock.acquire(config.dataDirectory())) {
             RatisConsensusLog.formatSoleMember(
-                    system.getEnvironment().disk(), createRaftConfig(config), Controller.encodeInitialSnapshot(image));
+                    new FileSystemDisk(), raftConfig, Controller.encodeInitialSnapshot(image));
         }
     }
 
     /** Throws if a format would refuse the data directory. A restore calls it before it claims a generation. */
     public static void requireUnusedDirectory(NodeConfig config) throws IOException {
-        try (SystemEnvironment system = SystemEnvironment.create()) {
-            RatisConsensusLog.requireUnusedDirectory(system.getEnvironment().disk(), createRaftConfig(config));
+        RaftConfig raftConfig = createRaftConfig(config);
+        try (DirectoryLock _ = DirectoryLock.acquire(config.dataDirectory())) {
+            RatisConsensusLog.requireUnusedDirectory(new FileSystemDisk(), raftConfig);
         }
     }
 
@@ -91,7 +88,8 @@ public final class ControllerProcess implements AutoCloseable {
     /** Hands over the leadership, if this controller has it, and stops. */
     @Override
     public void close() throws IOException {
-        try (store;
+        try (directoryLock;
+                store;
                 system;
                 log) {
             log.resignLeadership();

@@ -1,6 +1,7 @@
 package io.tierlog.broker.control;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.io.Connection;
@@ -44,6 +45,10 @@ final class ControllerLink implements ConnectionHandler {
     private final Backoff backoff;
     private @Nullable Connection connection;
     private @Nullable ControllerMessage status;
+
+    /** The frame of {@code status} on the heap, so that its periodic repetition need not be decoded. */
+    private ByteBuf statusFrame = Unpooled.EMPTY_BUFFER;
+
     private int silentTickCount;
 
     ControllerLink(NodeEnvironment environment, EventLoop loop, Endpoint address, Listener listener) {
@@ -95,6 +100,11 @@ final class ControllerLink implements ConnectionHandler {
     @Override
     public void onFrame(ByteBuf frame) {
         silentTickCount = 0;
+        if (status != null && frame.equals(statusFrame)) {
+            // Only a connection that lasts shortens the delay, so that a refused session is not repeated rapidly.
+            backoff.reset();
+            return;
+        }
         ControllerMessage message;
         try {
             message = ControllerMessage.CODEC.decodeFrame(frame);
@@ -105,11 +115,9 @@ final class ControllerLink implements ConnectionHandler {
         }
         if (!(message instanceof ControllerMessage.Active || message instanceof ControllerMessage.Standby)) {
             listener.onSessionMessage(this, message);
-        } else if (message.equals(status)) {
-            // Only a connection that lasts shortens the delay, so that a refused session is not repeated rapidly.
-            backoff.reset();
         } else {
             status = message;
+            statusFrame = ControllerMessage.CODEC.encodeFrame(message);
             listener.onStatusChanged(this);
         }
     }

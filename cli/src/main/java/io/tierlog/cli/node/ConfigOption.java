@@ -15,6 +15,10 @@ public final class ConfigOption {
     @Nullable
     Path configFile;
 
+    public boolean hasFile() {
+        return configFile != null;
+    }
+
     public NodeConfig loadConfig() throws IOException {
         return NodeConfig.load(configFile, System.getenv());
     }

@@ -55,6 +55,9 @@ public final class MessageCodec<T> {
         if (version > PROTOCOL_VERSION) {
             throw new NewerVersionException(description, version, PROTOCOL_VERSION);
         }
+        if (version == 0) {
+            throw new CorruptDataException(description + " has the invalid version=0");
+        }
         int nameLength = frame.readUnsignedByte();
         Class<? extends T> type = nameLength > frame.readableBytes()
                 ? null

@@ -100,6 +100,10 @@ final class ControlPlane {
     }
 
     TestBroker startBroker(int brokerId, SimulatedNode node) {
+        return startBroker(brokerId, node, false);
+    }
+
+    TestBroker startBroker(int brokerId, SimulatedNode node, boolean damaged) {
         NodeEnvironment environment = node.start();
         try {
             environment.disk().createDirectoriesDurably(DATA_DIRECTORY);
@@ -112,7 +116,7 @@ final class ControlPlane {
                 controllerNodes.stream().map(ControlPlane::getAddress).toList(),
                 DATA_DIRECTORY,
                 new UUID(1, brokerId),
-                false,
+                damaged,
                 getAddress(node),
                 new Endpoint(node.getName(), 2),
                 null,

@@ -1,0 +1,50 @@
+# Controllers with empty or old disks
+
+**Problem.** Raft assumes that a voter remembers its log and its vote. Ratis does not check this. In
+`RatisConsensusLogTest.losesEntriesOfOldCopyWithoutVoteGate`, members 1 and 2 commit ten entries, 1 stops, 2 returns with an old copy
+of its disk, and 2 and 3 elect a leader that lacks the entries.
+
+**Rules.** A peer id belongs to one directory, so an empty log never votes under an old id. And after each start, a member answers
+no Raft RPC until enough others have reported to intersect every majority that it was part of. It then votes only above the highest
+reported term, and for a log as new as the newest reported one.
+
+## Where the gate lives
+
+| Option | Result |
+|---|---|
+| A gRPC interceptor, with Ratis's election pause | Rejected after reading Ratis 3.3.0. An interceptor sees only incoming votes. A paused member that times out becomes a candidate with no election thread, and resuming starts none, so three paused members would wait forever. |
+| Gate before Ratis starts | Rejected. A member must report its log while it is gated, and one that is behind must receive entries before it may vote. |
+| Wrap Ratis's gRPC transport | Rejected: its log appender casts the transport to the concrete class. |
+| Implement `RaftServerRpc` on the node's `Network` | Chosen. One class sees both directions, checks the destination's peer id and the cluster, and lets a candidate adopt the reported term through an ordinary rejection. The node has one transport to secure, and no gRPC server. |
+
+The price is Ratis's synchronous log appender, whose heartbeats wait behind a follower's sync. The controller has one entry in flight
+anyway. With three JVMs on a shared 32-core machine at load 15 to 35, one request took 11 to 17 ms at p50 and 41 to 52 ms at p99, and
+20,000 queued requests were answered at 13,000 to 21,000 a second (two runs). The next commit came 570 and 620 ms after SIGKILL of the
+leader, 750 and 820 ms after SIGSTOP, and 280 and 300 ms after SIGTERM.
+
+## Consequences
+
+- Because the destination id is checked, an erased member is replaced in one joint-consensus change. Removing it first and adding
+  it later would leave a quorum of two after a crash in between.
+- Initial members must know each other's peer ids without communication, so these are fixed (`1-initial`). A member that is erased
+  and formatted again is then the oldest possible copy, and the gate covers it.
+- An erased member's report counts, as an empty log: waiting for it could recover nothing.
+- Ratis never lowers a follower's match index within a term, so an old copy with a divergent tail would not catch up. When a
+  follower asks for an index that it has acknowledged, the transport makes the leader step down.
+- A torn or damaged log is cut at the damage, which makes it an old copy. If Ratis cannot open it, the member rejoins as empty.
+- A restore formats one member with the snapshot, and the others join. Formatting three would need three identical copies.
+
+**Known limit.** With five voters, a leader that is cut off from the restarted member, and so is not among its three reports, still
+counts that member's earlier acknowledgement of an entry that is not committed yet. Three voters are not affected.
+
+## Leadership checks are log entries
+
+Ratis's linearizable read skips the heartbeat round when the commit index has been confirmed before
+(`ReadIndexHeartbeats.addAppendEntriesListener`, read in the source and not reproduced). A replaced leader whose commit index has not
+moved would pass it. Rejections and read barriers therefore wait for the commit of an entry, which may be empty.
+
+## When all disks are old
+
+Comparing a broker's (term, index) with the log is not enough: a quorum that was rolled back as a whole elects the same term
+again, and its time ticks carry the index past the broker's. Each leadership therefore has a random id, which brokers store with the
+position. A newer snapshot in the bucket halts a controller too.

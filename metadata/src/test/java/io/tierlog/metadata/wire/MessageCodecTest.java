@@ -1,0 +1,50 @@
+package io.tierlog.metadata.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class MessageCodecTest {
+    private static final BrokerMessage MESSAGE =
+            new BrokerMessage.Request(7, new ControllerRequest.DeleteTopic(new UUID(1, 2)));
+
+    private final byte[] frame = BrokerMessage.CODEC.encodeMessage(MESSAGE);
+
+    @Test
+    void decodesWhatItEncodes() throws IOException {
+        assertThat(BrokerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(frame)))
+                .isEqualTo(MESSAGE);
+    }
+
+    @Test
+    void refusesEveryTruncationAndEveryChangedBit() {
+        for (int index = 0; index < frame.length; index++) {
+            assertRefusal(Arrays.copyOf(frame, index));
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                byte[] damaged = frame.clone();
+                damaged[index] ^= (byte) (1 << bit);
+                assertRefusal(damaged);
+            }
+        }
+    }
+
+    @Test
+    void namesNewerVersion() {
+        frame[0] = 2;
+        assertThatThrownBy(() -> BrokerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(frame)))
+                .isInstanceOf(NewerVersionException.class)
+                .hasMessageContaining("version=2");
+    }
+
+    private static void assertRefusal(byte[] bytes) {
+        assertThatThrownBy(() -> BrokerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(bytes)))
+                .isInstanceOf(IOException.class);
+    }
+}
