@@ -12,6 +12,7 @@ import io.tierlog.storage.log.ShardPaths;
 import io.tierlog.storage.log.ShardRecovery;
 import io.tierlog.storage.segment.SegmentIo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -48,7 +49,13 @@ public final class DiskStorage implements LocalStorage {
         List<ShardContext> contexts = IntStream.range(0, config.shardCount())
                 .mapToObj(index -> ShardContext.create(environment, config, segmentIo, shardLoops.get(index), index))
                 .toList();
-        DiskStorage storage = recoverDirectory(new DataDirectory(environment, config), config, contexts);
+        DiskStorage storage;
+        try {
+            storage = recoverDirectory(new DataDirectory(environment, config), config, contexts);
+        } catch (UncheckedIOException e) {
+            // Replay treats a checked exception as damage, so failed writes and syncs pass through it unchecked.
+            throw new IOException(e.getMessage(), e.getCause());
+        }
         storage.stores.forEach(ShardLogStore::start);
         Metrics metrics = environment.metrics();
         metrics.registerGauge("storage_log_bytes", "Bytes of batches in all local logs", storage::getLogBytes);

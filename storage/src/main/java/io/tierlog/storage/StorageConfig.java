@@ -56,7 +56,7 @@ public record StorageConfig(
                 shardCount,
                 tailCacheMib * MIB,
                 32 * MIB,
-                Math.max(256L * MIB, 1024L * MIB / shardCount),
+                Math.max(128L * MIB, 768L * MIB / shardCount),
                 2 * MIB,
                 128 * KIB,
                 Math.max(64, 2048 / shardCount),

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +64,7 @@ final class Checkpointer {
         }
         if ((isDue || walBytes >= context.config().checkpointBytes()) && store.wal.isSealed()) {
             startCheckpoint();
-        } else if (walBytes > 0) {
+        } else if (walBytes > 0 || walFiles.hasExcessFiles()) {
             scheduleTimer();
         }
     }
@@ -98,7 +97,6 @@ final class Checkpointer {
 
     private void syncAndWrite(long position, ByteBuf payload, List<CompletableFuture<Void>> servedRequests) {
         Disk disk = context.environment().disk();
-        AtomicBoolean hasExcessWalFiles = new AtomicBoolean();
         store.flusher.runInOrder(
                 () -> {
                     SegmentFileWriter.UnsyncedPaths paths =
@@ -108,21 +106,17 @@ final class Checkpointer {
                             () -> {
                                 paths.syncAll(disk);
                                 Checkpoint.writeFile(disk, walDirectory, payload);
-                                hasExcessWalFiles.set(walFiles.recycleFiles(position));
+                                walFiles.recycleFiles(position);
                             },
-                            () -> completeCheckpoint(position, hasExcessWalFiles.get(), servedRequests));
+                            () -> completeCheckpoint(position, servedRequests));
                 },
                 () -> {});
     }
 
-    private void completeCheckpoint(
-            long position, boolean hasExcessWalFiles, List<CompletableFuture<Void>> servedRequests) {
+    private void completeCheckpoint(long position, List<CompletableFuture<Void>> servedRequests) {
         durablePosition = position;
         isRunning = false;
         checkpointCount.increment();
-        if (hasExcessWalFiles) {
-            scheduleTimer();
-        }
         startIfDue();
         store.handleFreedSpace();
         servedRequests.forEach(request -> request.complete(null));

@@ -4,8 +4,6 @@ import io.tierlog.common.Metrics;
 import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.segment.SegmentSummary;
 import io.tierlog.storage.wal.TailRing;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.concurrent.atomic.LongAdder;
@@ -13,15 +11,15 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * Decides when cached batches are written to segment files, and runs all file changes of a shard in order. A log is
  * flushed when it has enough for a large write, when its oldest unflushed batch is half a ring or {@code flushDelay} old,
- * and when its segment closes. Owned by the shard's event loop; until {@link #start}, every task runs at once.
+ * and when its segment closes. Owned by the shard's event loop.
  */
 final class SegmentFlusher {
     /** Flushes by age keep the queue short, so that a reader's flush does not wait long. */
     private static final int MAX_BACKGROUND_WRITES = 4;
 
-    private final ShardContext context;
     private final TailRing ring;
     private final SegmentFileWriter writer;
+    private final FileTaskQueue tasks;
     private final Runnable onSpaceFreed;
     private final LongAdder writtenBytes;
     private final LongAdder writeCount;
@@ -33,10 +31,9 @@ final class SegmentFlusher {
     private final ArrayDeque<Long> pendingPositions = new ArrayDeque<>();
 
     private long flushBelowPosition;
-    private boolean isStarted;
 
     SegmentFlusher(ShardContext context, TailRing ring, Runnable onSpaceFreed) {
-        this.context = context;
+        this.tasks = new FileTaskQueue(context);
         this.ring = ring;
         this.writer = new SegmentFileWriter(context.environment().disk(), context.config());
         this.onSpaceFreed = onSpaceFreed;
@@ -46,8 +43,17 @@ final class SegmentFlusher {
         writeCount = metrics.createCounter("segment_flushes_total", "Flushes of one log's cached batches");
     }
 
-    void start() {
-        isStarted = true;
+    void startWorker() {
+        tasks.startWorker();
+    }
+
+    /** During recovery: writes the batches below {@code position} on the calling thread. */
+    void writeBelow(long position) {
+        flushBelow(position);
+        boolean hasTasks = true;
+        while (hasTasks && (position == Long.MAX_VALUE || getRetainedPosition() < position)) {
+            hasTasks = tasks.runDeferredTask();
+        }
     }
 
     /** Only a task of {@link #runInOrder} may use the writer. */
@@ -103,16 +109,7 @@ final class SegmentFlusher {
 
     /** Runs {@code task} after all earlier file changes, and then {@code onCompletion} on the event loop. */
     void runInOrder(ShardContext.DiskTask task, Runnable onCompletion) {
-        if (isStarted) {
-            context.runOrStop(context.segmentWorker(), task, onCompletion);
-            return;
-        }
-        try {
-            task.run();
-        } catch (IOException e) {
-            throw new UncheckedIOException("A segment write failed during recovery", e);
-        }
-        onCompletion.run();
+        tasks.submitTask(task, onCompletion);
     }
 
     private long getFirstUnflushedPosition() {
@@ -132,21 +129,14 @@ final class SegmentFlusher {
         writtenBytes.add(segment.getSizeBytes() - filePosition);
         writeCount.increment();
         runInOrder(
-                () -> writer.writeBatches(
-                        segment.file,
-                        filePosition,
-                        positions.length,
-                        index -> ring.sliceBatch(positions[index]),
-                        closedSummary),
+                () -> writer.writeBatches(segment.file, filePosition, ring.getBatches(positions), closedSummary),
                 () -> completeWrite(segment));
     }
 
     private void completeWrite(Segment segment) {
         segment.pendingWriteCount--;
         pendingPositions.remove();
-        if (isStarted) {
-            flushBelow(flushBelowPosition);
-            onSpaceFreed.run();
-        }
+        flushBelow(flushBelowPosition);
+        onSpaceFreed.run();
     }
 }

@@ -82,13 +82,15 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     public void start() {
         logs.values().forEach(DiskReplicaLog::markRecovered);
         isStarted = true;
-        flusher.start();
-        context.loop().execute(this::scheduleBackgroundWork);
+        context.loop().execute(() -> {
+            flusher.startWorker();
+            scheduleBackgroundWork();
+        });
     }
 
     /** Instead of {@link #start}: makes the segment files durable, closes all files, and returns the final state. */
     public Checkpoint syncAndClose() throws IOException {
-        flusher.flushAllLogs();
+        flusher.writeBelow(Long.MAX_VALUE);
         flusher.getWriter().close();
         flusher.getWriter().takeUnsyncedPaths().syncAll(context.environment().disk());
         walFiles.close();

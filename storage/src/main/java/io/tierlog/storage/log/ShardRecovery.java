@@ -11,7 +11,6 @@ import io.tierlog.storage.segment.AlignedBufferPool;
 import io.tierlog.storage.wal.WalFiles;
 import io.tierlog.storage.wal.WalReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,7 +59,7 @@ public final class ShardRecovery implements WalReader.Handler {
 
     @Override
     public void releaseBelow(long position) {
-        store.flusher.flushBelow(position);
+        store.flusher.writeBelow(position);
     }
 
     @Override
@@ -97,8 +96,6 @@ public final class ShardRecovery implements WalReader.Handler {
                     new WalReader(store.ring, files, salt, scratch, this).replayFrames(checkpoint.walPosition());
             store.wal.resumeAt(result);
             return new Result(store, result.damage());
-        } catch (UncheckedIOException e) {
-            throw new IOException(e.getMessage(), e.getCause());
         } finally {
             buffers.releaseBuffer(scratch);
         }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.function.IntFunction;
 
 /**
  * Appends bytes of any length to a file with direct writes, which must cover whole blocks. The last block is padded with
@@ -21,7 +20,10 @@ final class DirectAppender implements Closeable {
     /** The bytes of the incomplete block before {@code endPosition}. */
     private final byte[] lastBlock = new byte[Disk.BLOCK_SIZE];
 
+    /** The end of the bytes that have been staged or written, or -1 if {@code lastBlock} is unknown. */
     private long endPosition;
+
+    private int stagedBytes;
 
     DirectAppender(Disk disk, Path path) throws IOException {
         this.disk = disk;
@@ -29,31 +31,17 @@ final class DirectAppender implements Closeable {
         this.file = disk.openFile(path, Disk.Mode.WRITE_DIRECT);
     }
 
-    /** Writes {@code sourceCount} buffers from {@code position} on, through the aligned buffer {@code staging}. */
-    void appendBytes(long position, int sourceCount, IntFunction<ByteBuffer> sources, ByteBuffer staging)
-            throws IOException {
+    /** Writes {@code ranges} from {@code position} on, through the aligned buffer {@code staging}. */
+    void appendBytes(long position, ByteRanges ranges, ByteBuffer staging) throws IOException {
         if (position != endPosition && !readLastBlock(position, staging)) {
-            appendThroughPageCache(position, sourceCount, sources);
+            appendThroughPageCache(position, ranges);
             return;
         }
-        long blockPosition = position & -Disk.BLOCK_SIZE;
-        int stagedBytes = (int) (position - blockPosition);
+        endPosition = position;
+        stagedBytes = (int) (position % Disk.BLOCK_SIZE);
         staging.clear().put(0, lastBlock, 0, stagedBytes);
-        for (int index = 0; index < sourceCount; index++) {
-            ByteBuffer source = sources.apply(index);
-            for (int sourceIndex = source.position(); sourceIndex < source.limit(); ) {
-                int length = Math.min(source.limit() - sourceIndex, staging.capacity() - stagedBytes);
-                staging.put(stagedBytes, source, sourceIndex, length);
-                sourceIndex += length;
-                stagedBytes += length;
-                if (stagedBytes == staging.capacity()) {
-                    file.write(staging.slice(0, stagedBytes), blockPosition);
-                    blockPosition += stagedBytes;
-                    stagedBytes = 0;
-                }
-            }
-        }
-        writeRemainder(staging, stagedBytes, blockPosition);
+        ranges.visitRanges((source, index, length) -> stageBytes(source, index, index + length, staging));
+        writeRemainder(staging);
     }
 
     /** Cuts the file to {@code sizeBytes}, which removes the padding and anything that a truncation left. */
@@ -70,7 +58,21 @@ final class DirectAppender implements Closeable {
         file.close();
     }
 
-    private void writeRemainder(ByteBuffer staging, int stagedBytes, long blockPosition) throws IOException {
+    private void stageBytes(ByteBuffer source, int startIndex, int endIndex, ByteBuffer staging) throws IOException {
+        for (int index = startIndex; index < endIndex; ) {
+            int length = Math.min(endIndex - index, staging.capacity() - stagedBytes);
+            staging.put(stagedBytes, source, index, length);
+            index += length;
+            stagedBytes += length;
+            endPosition += length;
+            if (stagedBytes == staging.capacity()) {
+                file.write(staging.slice(0, stagedBytes), endPosition - stagedBytes);
+                stagedBytes = 0;
+            }
+        }
+    }
+
+    private void writeRemainder(ByteBuffer staging) throws IOException {
         int lastBlockBytes = stagedBytes % Disk.BLOCK_SIZE;
         int length = stagedBytes - lastBlockBytes;
         if (lastBlockBytes > 0) {
@@ -80,9 +82,8 @@ final class DirectAppender implements Closeable {
             length += Disk.BLOCK_SIZE;
         }
         if (length > 0) {
-            file.write(staging.slice(0, length), blockPosition);
+            file.write(staging.slice(0, length), endPosition - stagedBytes);
         }
-        endPosition = blockPosition + stagedBytes;
     }
 
     /** Bytes that a short file lacks become zeros, which a reader later reports as damage. */
@@ -100,18 +101,16 @@ final class DirectAppender implements Closeable {
     }
 
     /** Leaves the unreadable block to the operating system, since padding it with zeros would destroy synced batches. */
-    private void appendThroughPageCache(long startPosition, int sourceCount, IntFunction<ByteBuffer> sources)
-            throws IOException {
-        endPosition = -1;
+    private void appendThroughPageCache(long position, ByteRanges ranges) throws IOException {
+        endPosition = position;
         try (DiskFile buffered = disk.openFile(path, Disk.Mode.WRITE)) {
-            long position = startPosition;
-            for (int index = 0; index < sourceCount; index++) {
-                ByteBuffer source = sources.apply(index);
-                int length = source.remaining();
-                buffered.write(source, position);
-                position += length;
-            }
+            ranges.visitRanges((source, index, length) -> {
+                buffered.write(source.slice(index, length), endPosition);
+                endPosition += length;
+            });
             buffered.sync();
+        } finally {
+            endPosition = -1;
         }
     }
 }

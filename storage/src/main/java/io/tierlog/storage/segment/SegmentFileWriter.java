@@ -6,6 +6,7 @@ import io.tierlog.storage.StorageConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -13,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes, replaces and deletes the segment files of one shard, and tracks what is unsynced. Used by one thread. */
@@ -56,29 +56,25 @@ public final class SegmentFileWriter implements Closeable {
     }
 
     /**
-     * Writes {@code batchCount} batches from {@code position} on.
+     * Writes {@code batches} from {@code position} on.
      *
      * @param closedSummary if the segment ends with these batches, its summary, which becomes the footer
      */
     public void writeBatches(
-            SegmentFile file,
-            long position,
-            int batchCount,
-            IntFunction<ByteBuffer> batches,
-            @Nullable SegmentSummary closedSummary)
+            SegmentFile file, long position, ByteRanges batches, @Nullable SegmentSummary closedSummary)
             throws IOException {
         DirectAppender appender = openAppender(file);
         unsyncedFiles.add(file);
         if (closedSummary == null) {
-            appender.appendBytes(position, batchCount, batches, staging);
+            appender.appendBytes(position, batches, staging);
             return;
         }
         byte[] footer = closedSummary.encodeFooter();
-        appender.appendBytes(
-                position,
-                batchCount + 1,
-                index -> index < batchCount ? batches.apply(index) : ByteBuffer.wrap(footer),
-                staging);
+        ByteRanges batchesAndFooter = visitor -> {
+            batches.visitRanges(visitor);
+            visitor.visitRange(ByteBuffer.wrap(footer), 0, footer.length);
+        };
+        appender.appendBytes(position, batchesAndFooter, staging);
         appender.truncateFile(closedSummary.getSizeBytes() + footer.length);
         closeAppender(file);
     }
@@ -99,7 +95,11 @@ public final class SegmentFileWriter implements Closeable {
 
     public void deleteDirectoryIfEmpty(Path directory) throws IOException {
         if (disk.listDirectory(directory).isEmpty()) {
-            disk.delete(directory);
+            try {
+                disk.delete(directory);
+            } catch (DirectoryNotEmptyException _) {
+                // A repair has just created its temporary file on another thread.
+            }
         }
     }
 

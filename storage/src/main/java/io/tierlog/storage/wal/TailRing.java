@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.io.Disk;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.storage.segment.ByteRanges;
 import java.nio.ByteBuffer;
 
 /**
@@ -36,10 +37,14 @@ public final class TailRing {
         return buffer;
     }
 
-    /** Returns the batch at {@code position} as a new view, which any thread may read. */
-    public ByteBuffer sliceBatch(long position) {
-        int index = getIndex(position);
-        return memory.slice(index, RecordBatches.getSizeBytes(buffer, index));
+    /** Returns the batches at {@code positions}, which any thread may read until the ring overwrites them. */
+    public ByteRanges getBatches(long[] positions) {
+        return visitor -> {
+            for (long position : positions) {
+                int index = getIndex(position);
+                visitor.visitRange(memory, index, RecordBatches.getSizeBytes(buffer, index));
+            }
+        };
     }
 
     /** Returns a view of at most {@code maxBytes} from {@code position} on, which stops at the end of the ring. */

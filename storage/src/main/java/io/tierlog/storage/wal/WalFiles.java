@@ -56,6 +56,11 @@ public final class WalFiles implements Closeable {
         return (long) fileCount * fileBytes;
     }
 
+    /** Returns whether there are more files than an idle WAL keeps: the current one and one spare. Thread-safe. */
+    public boolean hasExcessFiles() {
+        return fileCount > 2;
+    }
+
     /** Durably creates the missing files from the one with {@code startPosition} to the one with {@code lastPosition}. */
     public synchronized void reserveFiles(long startPosition, long lastPosition) throws IOException {
         for (long number = startPosition / fileBytes; number <= lastPosition / fileBytes; number++) {
@@ -70,16 +75,13 @@ public final class WalFiles implements Closeable {
     /**
      * Reuses or deletes the files below {@code checkpointPosition}. The number of spare files follows the number that was
      * freed, so it shrinks with the load.
-     *
-     * @return whether a later call could delete more spare files
      */
-    public boolean recycleFiles(long checkpointPosition) throws IOException {
+    public void recycleFiles(long checkpointPosition) throws IOException {
         List<Path> obsoletePaths = new ArrayList<>();
-        boolean hasExcessFiles = renameFreedFiles(checkpointPosition, obsoletePaths);
+        renameFreedFiles(checkpointPosition, obsoletePaths);
         for (Path path : obsoletePaths) {
             disk.delete(path);
         }
-        return hasExcessFiles;
     }
 
     @Override
@@ -125,8 +127,7 @@ public final class WalFiles implements Closeable {
         return disk.openFile(getPath(position / fileBytes), Disk.Mode.READ_DIRECT);
     }
 
-    private synchronized boolean renameFreedFiles(long checkpointPosition, List<Path> obsoletePaths)
-            throws IOException {
+    private synchronized void renameFreedFiles(long checkpointPosition, List<Path> obsoletePaths) throws IOException {
         List<Long> freedNumbers = List.copyOf(fileNumbers.headSet(checkpointPosition / fileBytes));
         NavigableSet<Long> spareNumbers = fileNumbers.tailSet(reservedNumber, false);
         int maxSpareCount = 2 * freedNumbers.size() + 1;
@@ -149,7 +150,6 @@ public final class WalFiles implements Closeable {
             disk.syncDirectory(directory);
         }
         fileCount = fileNumbers.size();
-        return spareNumbers.size() > 1;
     }
 
     /** A deletion is slow, so it happens later, without the lock and under a name that the writing thread never uses. */

@@ -1,0 +1,155 @@
+package io.tierlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.simulatedio.PowerLossMode;
+import io.tierlog.storage.batch.RecordBatches;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LogStoreTest {
+    private SimulatedStorage fixture;
+
+    @BeforeEach
+    void startNode() throws IOException {
+        fixture = new SimulatedStorage();
+    }
+
+    @Test
+    void commitsManyPartitionsWithOneSyncAndIsSilentWhenIdle() {
+        long previousSyncCount = fixture.disk.getSyncCount();
+        List<ReplicaLog> logs = IntStream.range(1, 51)
+                .mapToObj(index -> fixture.store.openLog(new PartitionId(new UUID(3, 4), index)))
+                .toList();
+        for (ReplicaLog log : logs) {
+            log.appendMarker(0);
+            log.appendAsLeader(TestBatches.createBatch(10));
+        }
+        fixture.simulation.runUntil(
+                () -> logs.stream().allMatch(log -> log.getSyncedPosition().endOffset() == 1));
+        assertThat(fixture.disk.getSyncCount()).isEqualTo(previousSyncCount + 1);
+
+        fixture.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(fixture.findFiles("logs", ".log")).hasSize(50);
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+        long eventCount = fixture.simulation.getEventCount();
+        fixture.simulation.runFor(Duration.ofHours(1));
+        assertThat(fixture.simulation.getEventCount()).isEqualTo(eventCount);
+    }
+
+    @Test
+    void pacesSyncs() {
+        fixture.store.setSyncIntervalNanos(Duration.ofMillis(50).toNanos());
+        fixture.appendSynced(5, 10);
+        assertThat(Duration.ofNanos(fixture.simulation.getNowNanos()))
+                .isBetween(Duration.ofMillis(250), Duration.ofMillis(260));
+    }
+
+    @Test
+    void refusesAppendsWhileAnyWorkerStallsAndResumesUnaided() {
+        ByteBuf batch = TestBatches.createBatch(3000);
+        for (String workerName : List.of("wal", "segment", "checkpoint")) {
+            fixture.node.stallWorkers(name -> name.startsWith(workerName));
+            long startOffset = fixture.log.getEndOffset();
+            while (fixture.simulation.tryRunUntil(() -> fixture.store.hasAppendCapacity(4000), Duration.ofSeconds(1))) {
+                fixture.log.appendAsLeader(batch);
+                assertThat(fixture.log.getEndOffset() - startOffset).isLessThan(200);
+            }
+            AtomicInteger runCount = new AtomicInteger();
+            fixture.store.runWhenSpaceIsFreed(runCount::incrementAndGet);
+            fixture.simulation.runFor(Duration.ofSeconds(1));
+            assertThat(runCount).hasValue(0);
+            fixture.node.resumeWorkers();
+            fixture.simulation.runFor(Duration.ofSeconds(1));
+            assertThat(runCount).hasValue(1);
+            assertThat(fixture.store.hasAppendCapacity(32 * 1024)).isTrue();
+        }
+    }
+
+    @Test
+    void appendsNothingFromAFollowerRunWithOneBadBatch() {
+        ByteBuf first = TestBatches.createBatch(10);
+        ByteBuf second = TestBatches.createBatch(10);
+        RecordBatches.assignPosition(first, 0, 0, 1);
+        RecordBatches.assignPosition(second, 0, 1, 2);
+        assertThatThrownBy(() -> fixture.log.appendAsFollower(Unpooled.copiedBuffer(first, second)))
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("leaderEpoch=2");
+        assertThat(fixture.log.getEndOffset()).isZero();
+    }
+
+    @Test
+    void failsTheReaderOfADeletedSegmentWithoutReportingDamage() {
+        fixture.appendSynced(2, 10);
+        fixture.log.closeSegment();
+        LocalSegment segment = fixture.log.getSegments().getFirst();
+        SegmentReader reader = fixture.openReader(segment);
+        fixture.log.deleteSegmentsBelow(2);
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        assertThatThrownBy(() -> reader.readBatches(0, 2, 1000)).hasMessageContaining("has been deleted");
+        assertThat(fixture.log.openSegment(segment, 2)).isCompletedExceptionally();
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(segment.isDamaged()).isFalse();
+    }
+
+    @Test
+    void resetsAtomicallyWithASnapshotLargerThanTheTailCache() throws IOException {
+        for (int producerId = 0; producerId < 3000; producerId++) {
+            fixture.simulation.runUntil(() -> fixture.store.hasAppendCapacity(100));
+            fixture.log.appendAsLeader(TestBatches.createProducerBatch(producerId, 0, 0, 1));
+        }
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        byte[] snapshot = fixture.simulation.await(fixture.log.readProducerSnapshot(3000));
+        assertThat(snapshot.length).isGreaterThan(2 * 64 * 1024);
+        LogPosition position = new LogPosition(9, 5000);
+        for (int operationCount = 1; fixture.log.getEndOffset() == 3000; operationCount++) {
+            fixture.node.losePowerAtDiskOperation(operationCount, PowerLossMode.RANDOM);
+            CompletableFuture<Void> reset = fixture.log.reset(position, snapshot);
+            fixture.simulation.runUntil(() -> reset.isDone() || !fixture.node.isRunning());
+            fixture.restartNode();
+            assertThat(fixture.log.getSyncedPosition())
+                    .isIn(reset.isDone() ? position : new LogPosition(1, 3000), position);
+            assertThat(fixture.log.checkSequence(TestBatches.createProducerBatch(2999, 0, 0, 1)))
+                    .isEqualTo(new AppendedBatch(2999, 3000, 0));
+        }
+    }
+
+    @Test
+    void expiresProducersByClusterTimeAcrossARestart() throws IOException {
+        fixture.store.setClusterTimeMs(1000);
+        fixture.appendSynced(TestBatches.createProducerBatch(7, 0, 0, 1));
+        fixture.log.advanceHighWatermark(1);
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        fixture.restartNode();
+        ByteBuf next = TestBatches.createProducerBatch(7, 0, 1, 1);
+        assertThat(fixture.log.checkSequence(next)).isNull();
+        fixture.store.setClusterTimeMs(1000 + SimulatedStorage.PRODUCER_EXPIRATION.toMillis());
+        assertThatThrownBy(() -> fixture.log.checkSequence(next)).hasMessageContaining("expired");
+    }
+
+    @Test
+    void readsNoSegmentAtStartUp() throws IOException {
+        for (int index = 0; index < 100; index++) {
+            fixture.appendSynced(1, 10_000);
+            fixture.log.closeSegment();
+        }
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        long previousReadBytes = fixture.disk.getReadBytes();
+        fixture.restartNode();
+        assertThat(fixture.log.getSegments()).hasSize(100);
+        assertThat(fixture.disk.getReadBytes() - previousReadBytes).isLessThan(100_000);
+    }
+}

@@ -1,0 +1,77 @@
+package io.tierlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulatedio.SimulatedNode;
+import io.tierlog.simulatedio.Simulation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** One shard on a simulated node, with tiny sizes, for scenario tests. */
+final class SimulatedStorage {
+    static final Path DIRECTORY = Path.of("/data");
+    static final PartitionId PARTITION = new PartitionId(new UUID(1, 2), 0);
+    static final Duration PRODUCER_EXPIRATION = Duration.ofHours(1);
+
+    final Simulation simulation = new Simulation(1);
+    final SimulatedNode node = simulation.createNode("broker");
+    final SimulatedDisk disk = node.getDisk();
+    LocalStorage storage;
+    LogStore store;
+    ReplicaLog log;
+
+    SimulatedStorage() throws IOException {
+        restartNode();
+        log.appendMarker(1);
+    }
+
+    static LocalStorage openStorage(NodeEnvironment environment, StorageConfig config) throws IOException {
+        List<EventLoop> loops = IntStream.range(0, config.shardCount())
+                .mapToObj(index -> environment.threads().createEventLoop("shard-" + index))
+                .toList();
+        return DiskStorage.open(environment, config, loops);
+    }
+
+    void restartNode() throws IOException {
+        node.losePower();
+        storage = openStorage(node.start(), StorageConfig.createTiny(DIRECTORY, 1, PRODUCER_EXPIRATION));
+        store = storage.getLogStore(0);
+        log = store.openLog(PARTITION);
+    }
+
+    /** Appends one batch in a WAL write of its own. */
+    void appendSynced(ByteBuf batch) {
+        simulation.runUntil(() -> store.hasAppendCapacity(batch.readableBytes()));
+        log.appendAsLeader(batch);
+        simulation.runUntil(() -> log.getSyncedPosition().endOffset() == log.getEndOffset());
+    }
+
+    void appendSynced(int batchCount, int valueBytes) {
+        for (int index = 0; index < batchCount; index++) {
+            appendSynced(TestBatches.createBatch(valueBytes));
+        }
+    }
+
+    void deleteDurably(Path path) throws IOException {
+        disk.getFileAccess().delete(path);
+        disk.getFileAccess().syncDirectory(path.getParent());
+    }
+
+    SegmentReader openReader(LocalSegment segment) {
+        return simulation.await(log.openSegment(segment, segment.getEndOffset()));
+    }
+
+    List<Path> findFiles(String directoryName, String suffix) {
+        return disk.listFiles().stream()
+                .filter(path -> path.startsWith(DIRECTORY.resolve(directoryName))
+                        && path.toString().endsWith(suffix))
+                .toList();
+    }
+}

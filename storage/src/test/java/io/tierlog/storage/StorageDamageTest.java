@@ -1,0 +1,229 @@
+package io.tierlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.common.io.Disk;
+import io.tierlog.storage.batch.RecordBatches;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damaged files and failing disks. Each batch of {@code appendSynced} takes one 4 KiB frame of the 32 KiB WAL files. */
+class StorageDamageTest {
+    private SimulatedStorage fixture;
+
+    @BeforeEach
+    void startNode() throws IOException {
+        fixture = new SimulatedStorage();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 20, 35, 45, 120})
+    void keepsThePrefixBeforeACorruptFrameAndReportsDamageUntilItIsCleared(int indexInFrame) throws IOException {
+        fixture.appendSynced(12, 100);
+        UUID directoryId = fixture.storage.getDirectoryId();
+        fixture.disk.corruptFile(fixture.findFiles("wal", ".wal").getFirst(), 5L * Disk.BLOCK_SIZE + indexInFrame);
+        fixture.restartNode();
+        assertThat(fixture.storage.isDamaged()).isTrue();
+        assertThat(fixture.storage.getDirectoryId()).isEqualTo(directoryId);
+        assertThat(fixture.log.getEndOffset()).isEqualTo(5);
+        assertThat(fixture.findFiles("quarantine", ".wal")).hasSize(2);
+
+        fixture.appendSynced(1, 100);
+        fixture.restartNode();
+        assertThat(fixture.storage.isDamaged()).isTrue();
+        assertThat(fixture.log.getEndOffset()).isEqualTo(6);
+        fixture.storage.clearDamage();
+        fixture.restartNode();
+        assertThat(fixture.storage.isDamaged()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsAMissingOrShortLastWalFile(boolean isMissing) throws IOException {
+        fixture.appendSynced(12, 100);
+        Path path = fixture.findFiles("wal", ".wal").getLast();
+        if (isMissing) {
+            fixture.deleteDurably(path);
+        } else {
+            fixture.disk.truncateFile(path, 2L * Disk.BLOCK_SIZE);
+        }
+        fixture.restartNode();
+        assertThat(fixture.storage.isDamaged()).isTrue();
+        assertThat(fixture.log.getEndOffset()).isEqualTo(isMissing ? 8 : 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint", "storage.metadata"})
+    void movesSegmentsAsideWhenTheirDescriptionIsCorrupt(String fileName) throws IOException {
+        fixture.appendSynced(3, 100);
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        Path foreignPath = SimulatedStorage.DIRECTORY.resolve("other-component");
+        fixture.disk.getFileAccess().replaceFile(foreignPath, new byte[1]);
+        fixture.disk.corruptFile(fixture.findFiles("", fileName).getFirst(), 20);
+        fixture.restartNode();
+        assertThat(fixture.storage.isDamaged()).isTrue();
+        assertThat(fixture.log.getEndOffset()).isZero();
+        assertThat(fixture.findFiles("quarantine", ".log")).hasSize(1);
+        assertThat(fixture.disk.listFiles()).contains(foreignPath);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint", "storage.metadata"})
+    void refusesANewerFormatAndChangesNothing(String fileName) throws IOException {
+        Path path = fixture.findFiles("", fileName).getFirst();
+        int magic = ByteBuffer.wrap(fixture.disk.getFileAccess().readFile(path)).getInt();
+        fixture.disk.getFileAccess().replaceFile(path, new BlobFormat(fileName, magic, 2).encode(new byte[0]));
+        List<Path> expectedPaths = fixture.disk.listFiles();
+        assertThatThrownBy(fixture::restartNode).isInstanceOf(NewerVersionException.class);
+        assertThat(fixture.disk.listFiles()).isEqualTo(expectedPaths);
+    }
+
+    @Test
+    void continuesAnOpenSegmentWhoseFileIsMissingAndRepairsItLater() throws IOException {
+        fixture.appendSynced(3, 100);
+        ByteBuf copy = Unpooled.buffer();
+        fixture.log.findTailRange(0, 3, 10_000).copyTo(copy);
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        fixture.deleteDurably(fixture.log.getSegments().getFirst().getPath());
+        fixture.restartNode();
+        assertThat(fixture.storage.isDamaged()).isFalse();
+        fixture.appendSynced(1, 100);
+        fixture.log.findTailRange(3, 4, 10_000).copyTo(copy);
+        fixture.log.closeSegment();
+        LocalSegment segment = fixture.log.getSegments().getFirst();
+        assertThatThrownBy(() -> fixture.openReader(segment).readBatches(0, 4, 10_000))
+                .isInstanceOf(CorruptDataException.class);
+        fixture.simulation.runUntil(segment::isDamaged);
+
+        SegmentRepair incomplete = fixture.log.startRepair(segment);
+        fixture.simulation.await(incomplete.appendBatches(copy.copy(0, copy.writerIndex() / 2)));
+        assertThat(fixture.simulation.awaitFailure(incomplete.commitRepair())).isInstanceOf(CorruptDataException.class);
+        SegmentRepair repair = fixture.log.startRepair(segment);
+        fixture.simulation.await(repair.appendBatches(copy.copy()));
+        fixture.simulation.await(repair.commitRepair());
+        assertThat(fixture.openReader(segment).readBatches(0, 4, 10_000)).isEqualTo(copy);
+        assertThat(fixture.findFiles("logs", "")).containsExactly(segment.getPath());
+    }
+
+    @Test
+    void truncatesAtTheSegmentStartWhenTheBatchesBeforeTheCutAreCorrupt() throws IOException {
+        fixture.appendSynced(2, 100);
+        fixture.log.closeSegment();
+        fixture.appendSynced(3, 100);
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        fixture.disk.corruptFile(fixture.log.getSegments().getLast().getPath(), 100);
+        fixture.restartNode();
+        fixture.simulation.await(fixture.log.truncate(new LogPosition(1, 4)));
+        assertThat(fixture.log.getSyncedPosition()).isEqualTo(new LogPosition(1, 2));
+        fixture.restartNode();
+        assertThat(fixture.log.getEndOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void truncatesExactlyWhenOnlyTheIndexIsCorrupt() throws IOException {
+        fixture.appendSynced(10, 300);
+        fixture.log.appendMarker(2);
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        LocalSegment segment = fixture.log.getSegments().getFirst();
+        fixture.disk.corruptFile(segment.getPath(), segment.getSizeBytes() + 30);
+        fixture.simulation.await(fixture.log.truncate(new LogPosition(1, 7)));
+        assertThat(fixture.log.getSyncedPosition()).isEqualTo(new LogPosition(1, 7));
+        assertThat(RecordBatches.verifyBatches(fixture.openReader(segment).readBatches(5, 7, 10_000), 5, 1))
+                .isEqualTo(7);
+    }
+
+    @Test
+    void keepsSyncedBatchesWhenTheLastBlockCannotBeReadBeforeAnAppend() throws IOException {
+        fixture.appendSynced(3, 100);
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        fixture.restartNode();
+        fixture.disk.setReadsFailing(true);
+        fixture.appendSynced(1, 100);
+        SegmentReader reader = fixture.openReader(fixture.log.getSegments().getFirst());
+        fixture.disk.setReadsFailing(false);
+        assertThat(RecordBatches.verifyBatches(reader.readBatches(0, 4, 10_000), 0, 1))
+                .isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stopsTheNodeWhenASyncFails(boolean isWalSync) {
+        fixture.appendSynced(1, 100);
+        fixture.node.allowFatalErrors(error -> error instanceof IOException);
+        fixture.disk.setSyncsFailing(true);
+        if (isWalSync) {
+            fixture.log.appendAsLeader(TestBatches.createBatch(100));
+        }
+        CompletableFuture<Void> checkpoint = fixture.store.writeCheckpoint();
+        fixture.simulation.runUntil(() -> !fixture.node.isRunning());
+        assertThat(checkpoint).isNotDone();
+        assertThat(fixture.log.getSyncedPosition().endOffset()).isEqualTo(1);
+    }
+
+    /** Whatever is damaged, start-up succeeds, and a read returns the original bytes or fails. */
+    @Test
+    void neverServesWrongBytesAfterRandomDamage() {
+        FuzzRunner.runSeeds(300, seed -> {
+            SplittableRandom random = new SplittableRandom(seed);
+            fixture = new SimulatedStorage();
+            List<ByteBuf> batches = appendRandomBatches(random);
+            fixture.node.crash();
+            for (int count = random.nextInt(1, 6); count > 0; count--) {
+                List<Path> paths = fixture.disk.listFiles();
+                Path path = paths.get(random.nextInt(paths.size()));
+                long position = random.nextLong(fixture.disk.getFileSize(path) + 1);
+                if (random.nextInt(8) == 0 || position == fixture.disk.getFileSize(path)) {
+                    fixture.disk.truncateFile(path, position);
+                } else {
+                    fixture.disk.corruptFile(path, position);
+                }
+            }
+            fixture.restartNode();
+            if (!fixture.storage.isDamaged()) {
+                // Corruption of the last frame looks like a torn write.
+                assertThat(fixture.log.getEndOffset()).isGreaterThanOrEqualTo(batches.size() - 1L);
+            }
+            for (int offset = 0; offset < fixture.log.getEndOffset(); offset++) {
+                LocalSegment segment = fixture.log.findSegment(offset);
+                try {
+                    assertThat(fixture.openReader(segment).readBatches(offset, offset + 1L, 0))
+                            .isEqualTo(batches.get(offset));
+                } catch (CorruptDataException _) {
+                    fixture.simulation.runUntil(segment::isDamaged);
+                }
+            }
+        });
+    }
+
+    private List<ByteBuf> appendRandomBatches(RandomGenerator random) {
+        List<ByteBuf> batches = new ArrayList<>();
+        for (int offset = 0; offset < 40; offset++) {
+            if (random.nextInt(8) == 0) {
+                fixture.log.closeSegment();
+            }
+            ByteBuf batch = TestBatches.createBatch(random.nextInt(5000));
+            fixture.appendSynced(batch);
+            RecordBatches.assignPosition(batch, 0, offset, 1);
+            batches.add(batch);
+        }
+        return batches;
+    }
+}

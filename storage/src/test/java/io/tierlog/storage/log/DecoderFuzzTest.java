@@ -1,0 +1,79 @@
+package io.tierlog.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.storage.FuzzRunner;
+import io.tierlog.storage.TestBatches;
+import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.storage.format.Decoder;
+import io.tierlog.storage.segment.SegmentSummary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Below their checksums, the decoders either accept changed bytes or report them as corrupt. */
+class DecoderFuzzTest {
+    private static final Path LOGS_DIRECTORY = Path.of("/logs");
+
+    private int refusalCount;
+
+    @Test
+    void decodesOrRefusesMutatedCheckpointsAndChanges() throws IOException {
+        LogState state = createState();
+        ByteBuf checkpoint = new Checkpoint(4096, 3, new TreeMap<>(Map.of(5, state))).encodePayload(0);
+        assertThat(Checkpoint.readFrom(checkpoint.copy(), LOGS_DIRECTORY).encodePayload(0))
+                .isEqualTo(checkpoint);
+        List<LogChange> changes = List.of(
+                new LogChange.Create(state.partitionId),
+                new LogChange.Truncate(new LogPosition(1, 6), state.segments.getFirst().summary),
+                new LogChange.Reset(new LogPosition(1, 6), state.producers));
+        FuzzRunner.runSeeds(20_000, seed -> {
+            SplittableRandom random = new SplittableRandom(seed);
+            decodeMutation(checkpoint, random, input -> Checkpoint.readFrom(input, LOGS_DIRECTORY));
+            byte[] change = LogChange.encodeChange(0, changes.get(random.nextInt(changes.size())));
+            decodeMutation(Unpooled.wrappedBuffer(change).skipBytes(Integer.BYTES), random, LogChange::readFrom);
+        });
+        assertThat(refusalCount).isPositive();
+    }
+
+    private void decodeMutation(ByteBuf original, RandomGenerator random, Decoder<Object> decoder) throws IOException {
+        ByteBuf input = original.copy();
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            input.setByte(random.nextInt(input.writerIndex()), random.nextInt());
+        }
+        if (random.nextInt(4) == 0) {
+            input.writerIndex(random.nextInt(input.writerIndex()));
+        }
+        try {
+            Decoder.decodeAll("input", input, decoder);
+        } catch (CorruptDataException _) {
+            refusalCount++;
+        }
+    }
+
+    private static LogState createState() {
+        LogState state = new LogState(new PartitionId(new UUID(1, 2), 3), LOGS_DIRECTORY);
+        state.addMarker(1);
+        SegmentSummary summary = new SegmentSummary(0, 1);
+        for (int offset = 0; offset < 6; offset++) {
+            ByteBuf batch = TestBatches.createProducerBatch(offset % 2, 0, offset / 2, 1);
+            RecordBatches.assignPosition(batch, 0, offset, 1);
+            summary.addBatch(batch, 0, 100);
+            state.producers.addBatch(batch, 0, 0, 1000, 10);
+        }
+        state.addSegment(2, summary, false);
+        state.endOffset = summary.getEndOffset();
+        return state;
+    }
+}
