@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PageSealer {
     private static final Logger LOG = LoggerFactory.getLogger(PageSealer.class);
+    private static final int MAX_REWRITE_FAILURES = 8;
 
     private final UploadResources resources;
     private final ColdReads coldReads;
@@ -36,6 +37,7 @@ final class PageSealer {
     private final Backoff backoff;
     private @Nullable ObjectUpload currentUpload;
     private boolean waitingForRestart;
+    private int failureCount;
 
     PageSealer(UploadResources resources, ColdReads coldReads, ReplicaContext replica, int leaderEpoch) {
         this.resources = resources;
@@ -57,8 +59,10 @@ final class PageSealer {
                 .subList(0, Math.min(recentCount - config.recentEntryCount(), config.pageEntryCount())));
         PageReference lastPage =
                 remoteLog.pages().isEmpty() ? null : remoteLog.pages().getLast();
-        boolean replacesLastPage =
-                lastPage != null && lastPage.segmentCount() + sealedEntries.size() <= config.pageEntryCount();
+        // A last page that cannot be read must not stop the sealing, because the controller limits the recent entries.
+        boolean replacesLastPage = lastPage != null
+                && failureCount < MAX_REWRITE_FAILURES
+                && lastPage.segmentCount() + sealedEntries.size() <= config.pageEntryCount();
         sealPage(sealedEntries, replacesLastPage ? lastPage : null);
     }
 
@@ -91,12 +95,14 @@ final class PageSealer {
                 _ -> {
                     resources.pageCount.increment();
                     currentUpload = null;
+                    failureCount = 0;
                     backoff.reset();
                     replica.requestEvaluation();
                 },
                 error -> {
                     LOG.debug("The manifest page with key={} is abandoned: {}", upload.getKey(), error.toString());
                     currentUpload = null;
+                    failureCount++;
                     waitingForRestart = true;
                     loop.schedule(backoff.computeNextDelay(), () -> {
                         waitingForRestart = false;

@@ -1,0 +1,257 @@
+package io.tierlog.tiering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.decision.BrokerStart;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.SimulatedObjectStore;
+import io.tierlog.simulatedio.Simulation;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.StorageConfig;
+import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.tiering.format.ManifestPages;
+import io.tierlog.tiering.resource.RemoteChain;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+
+/** One topic that one simulated broker leads, and a record of everything written to it. */
+final class TieringFixture {
+    static final TieringConfig MINIMAL_CONFIG = TieringConfig.createMinimal(TestBroker.DIRECTORY, OptionalLong.empty());
+
+    final Simulation simulation;
+    final RandomGenerator random;
+    final SimulatedObjectStore store;
+    final TestController controller;
+    final StorageConfig storageConfig;
+    final UUID topicId;
+    final TestBroker leader;
+
+    /** For each partition, the batches by base offset. */
+    final List<TreeMap<Long, ByteBuf>> expectedBatches = new ArrayList<>();
+
+    private long startCount;
+
+    /** Creates the topic with {@code settings} of the form {@code name=value}. */
+    TieringFixture(long seed, int partitionCount, String... settings) {
+        this(seed, "events", partitionCount, MINIMAL_CONFIG, settings);
+    }
+
+    TieringFixture(long seed, String topicName, int partitionCount, TieringConfig config, String... settings) {
+        simulation = new Simulation(seed);
+        random = simulation.getRandom();
+        store = simulation.getObjectStore();
+        store.getBucket().setMinimumPartBytes(config.partBytes());
+        storageConfig = StorageConfig.createTiny(TestBroker.DIRECTORY, 1, Duration.ofDays(7));
+        controller = new TestController(simulation);
+        registerBroker();
+        topicId = controller
+                .decideRequest(new ControllerRequest.CreateTopic(
+                        topicName, partitionCount, 1, List.of(), parseSettings(settings), false))
+                .topicId();
+        IntStream.range(0, partitionCount).forEach(_ -> expectedBatches.add(new TreeMap<>()));
+        leader = new TestBroker(this, "leader", config);
+        startLeading();
+        simulation.addEventHook(this::checkNothingIsEvictedBeforeItsCommit);
+    }
+
+    void alterSettings(String... settings) {
+        controller.decideRequest(
+                new ControllerRequest.AlterTopicSettings(topicId, parseSettings(settings), List.of(), false, false));
+    }
+
+    /** Gives every partition a new leader epoch, after a crash of the process if {@code crash} is set. */
+    void changeEpoch(boolean crash) {
+        if (crash) {
+            leader.restartProcess();
+        } else {
+            leader.runOnShard(() -> leader.tieredLogs.forEach(TieredLog::stopLeading));
+        }
+        registerBroker();
+        for (ReplicaLog log : leader.logs) {
+            PartitionId id = log.getPartitionId();
+            controller.decideRequest(new ControllerRequest.ReportLog(
+                    id,
+                    getLeaderEpoch(id.index()),
+                    1,
+                    controller.image.getBroker(1).brokerEpoch(),
+                    log.getSyncedPosition()));
+        }
+        startLeading();
+    }
+
+    ByteBuf appendBatch(int partition, ByteBuf batch) {
+        long offset = leader.logs.get(partition).getEndOffset();
+        RecordBatches.assignPosition(batch, 0, offset, getLeaderEpoch(partition));
+        leader.appendBatch(partition, batch);
+        expectedBatches.get(partition).put(offset, batch);
+        return batch;
+    }
+
+    /** Appends a batch of one incompressible record. */
+    ByteBuf appendRecord(int partition, int valueBytes) {
+        return appendBatch(partition, TestBatches.createBatch(random, Compression.NONE, valueBytes, false, 1000));
+    }
+
+    /** Writes, commits and closes segments of equal size. */
+    void writeSegments(int partition, int segmentCount, int batchCount, int valueBytes) {
+        for (int segment = 0; segment < segmentCount; segment++) {
+            for (int batch = 0; batch < batchCount; batch++) {
+                appendRecord(partition, valueBytes);
+            }
+            leader.closeSegment(partition);
+        }
+        leader.commitLog(partition);
+    }
+
+    PartitionId getPartitionId(int partition) {
+        return new PartitionId(topicId, partition);
+    }
+
+    RemoteLog getRemoteLog(int partition) {
+        return controller.image.getPartition(getPartitionId(partition)).remoteLog();
+    }
+
+    int getLeaderEpoch(int partition) {
+        return controller.image.getPartition(getPartitionId(partition)).state().leaderEpoch();
+    }
+
+    void deleteRecords(int partition, long offset) {
+        controller.decideRequest(new ControllerRequest.AdvanceLogStart(
+                getPartitionId(partition), getLeaderEpoch(partition), offset, -1));
+        simulation.runFor(Duration.ofMillis(100));
+    }
+
+    /** Waits until every record is in the remote chain, and no upload has been open for a moment. */
+    void waitUntilUploaded() {
+        BooleanSupplier isUploaded = () -> leader.logs.stream().allMatch(log -> {
+            RemoteLog remoteLog = getRemoteLog(log.getPartitionId().index());
+            return remoteLog.endOffset() == log.getEndOffset()
+                    && remoteLog.openUploads().isEmpty();
+        });
+        do {
+            simulation.runUntil(isUploaded, Duration.ofMinutes(30));
+            simulation.runFor(Duration.ofMillis(200));
+        } while (!isUploaded.getAsBoolean());
+    }
+
+    void waitUntilEvicted() {
+        waitUntilUploaded();
+        simulation.runUntil(() -> leader.storage.getLogBytes() == 0);
+    }
+
+    CompletableFuture<ByteBuf> startRead(int partition, long offset, int maxBytes, String clientKey) {
+        return leader.tieredLogs
+                .get(partition)
+                .readBatches(offset, leader.logs.get(partition).getHighWatermark(), maxBytes, false, clientKey);
+    }
+
+    /** Checks the result of a read at {@code offset}, and returns the offset that follows it. */
+    long checkBatches(int partition, long offset, int maxBytes, ByteBuf batches) {
+        List<ByteBuf> actualBatches = TestBatches.splitBatches(batches);
+        assertThat(actualBatches).isNotEmpty();
+        assertThat(actualBatches.size() == 1 || batches.readableBytes() <= maxBytes)
+                .isTrue();
+        long nextOffset = offset;
+        for (ByteBuf batch : actualBatches) {
+            assertThat(batch)
+                    .isEqualTo(expectedBatches
+                            .get(partition)
+                            .floorEntry(nextOffset)
+                            .getValue());
+            nextOffset = RecordBatches.getEndOffset(batch, 0);
+        }
+        batches.release();
+        return nextOffset;
+    }
+
+    /** Reads from the log start offset to the high watermark, and compares every byte. */
+    void checkHistory(int partition, int maxBytes) {
+        long offset = getRemoteLog(partition).logStartOffset();
+        while (offset < leader.logs.get(partition).getHighWatermark()) {
+            offset = checkBatches(
+                    partition, offset, maxBytes, simulation.await(startRead(partition, offset, maxBytes, "reader")));
+        }
+    }
+
+    /** Returns the entries of the chain, those in pages included. */
+    List<RemoteSegment> listEntries(int partition) {
+        List<RemoteSegment> entries = new ArrayList<>();
+        for (PageReference page : getRemoteLog(partition).pages()) {
+            byte[] content = store.getBucket().findObject(getChain(partition).formatPageKey(page));
+            try {
+                entries.addAll(ManifestPages.decodePage(getPartitionId(partition), page, content));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        entries.addAll(getRemoteLog(partition).segments());
+        return entries;
+    }
+
+    RemoteChain getChain(int partition) {
+        return new RemoteChain(controller.image.clusterId(), getPartitionId(partition), getRemoteLog(partition));
+    }
+
+    private void checkNothingIsEvictedBeforeItsCommit() {
+        for (ReplicaLog log : leader.logs) {
+            if (log.getStartOffset()
+                    > getRemoteLog(log.getPartitionId().index()).endOffset()) {
+                throw new AssertionError(
+                        "partition=%s was evicted above its remote end offset".formatted(log.getPartitionId()));
+            }
+        }
+    }
+
+    private void startLeading() {
+        for (int index = 0; index < leader.logs.size(); index++) {
+            int partition = index;
+            leader.runOnShard(() -> {
+                leader.logs.get(partition).appendMarker(getLeaderEpoch(partition));
+                leader.tieredLogs.get(partition).startLeading(getLeaderEpoch(partition));
+            });
+            leader.commitLog(partition);
+        }
+    }
+
+    private void registerBroker() {
+        Endpoint address = new Endpoint("leader", 9092);
+        BrokerStart start = new BrokerStart(
+                controller.image.clusterId(),
+                1,
+                new UUID(1, ++startCount),
+                new UUID(2, 2),
+                address,
+                address,
+                null,
+                1,
+                false,
+                List.of());
+        controller.commitChange(entry -> entry.registerBroker(start));
+    }
+
+    private static SortedMap<String, String> parseSettings(String... settings) {
+        SortedMap<String, String> result = new TreeMap<>();
+        for (String setting : settings) {
+            result.put(setting.split("=")[0], setting.split("=")[1]);
+        }
+        return result;
+    }
+}
