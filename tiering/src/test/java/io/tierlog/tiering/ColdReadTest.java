@@ -131,7 +131,7 @@ class ColdReadTest {
                 .isLessThan(300);
         greedyReads.forEach(fixture.simulation::await);
         assertThat(fixture.leader.getMetric("tiering_chunk_cache_bytes"))
-                .isLessThanOrEqualTo(SCALED_CONFIG.chunkCacheBytes());
+                .isLessThanOrEqualTo((double) SCALED_CONFIG.chunkCacheBytes());
     }
 
     @Test
