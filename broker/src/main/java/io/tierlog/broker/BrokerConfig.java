@@ -45,7 +45,8 @@ public record BrokerConfig(
                 node.rack(),
                 node.shardCount(),
                 StorageConfig.createDefault(
-                        node.dataDirectory(), node.shardCount(), node.producerIdExpiration(), directMemoryBytes),
+                                node.dataDirectory(), node.shardCount(), node.producerIdExpiration(), directMemoryBytes)
+                        .limitToCapacity(node.localCapacityBytes()),
                 TieringConfig.createDefault(node.dataDirectory(), capacityBytes, directMemoryBytes),
                 Math.clamp(directMemoryBytes / 16 / node.shardCount(), 8 << 20, 256 << 20));
     }

@@ -1,6 +1,7 @@
 package io.tierlog.storage;
 
 import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.storage.directory.DataDirectory;
@@ -39,8 +40,11 @@ public final class DiskStorage implements LocalStorage {
      *
      * @throws IOException if the disk fails or the directory has a newer format, but not for damaged data
      */
-    public static LocalStorage open(NodeEnvironment environment, StorageConfig config, List<EventLoop> shardLoops)
-            throws IOException {
+    public static LocalStorage open(
+            NodeEnvironment environment, StorageConfig requestedConfig, List<EventLoop> shardLoops) throws IOException {
+        Disk disk = environment.disk();
+        disk.createDirectoriesDurably(requestedConfig.directory());
+        StorageConfig config = requestedConfig.limitToCapacity(disk.getTotalBytes(requestedConfig.directory()));
         if (shardLoops.size() != config.shardCount()) {
             throw new IllegalArgumentException(
                     "shardCount=%d, but there are %d event loops".formatted(config.shardCount(), shardLoops.size()));

@@ -80,10 +80,13 @@ public interface ReplicaLog {
 
     /**
      * Removes the markers above {@code position.epoch()} and the batches from {@code position.endOffset()} on, and rolls
-     * producer state back. The offset is a batch boundary at or above the high watermark. A segment that is cut becomes
-     * the open one, and so does a closed one that ends at {@code position} in its epoch. The future completes when the
-     * truncation is durable; unlike other changes, it may become visible only shortly before that. If a damaged file
-     * prevents it, the log is cut at the start of that segment instead, which may lower the high watermark.
+     * producer state back. The offset is a batch boundary at or above the high watermark, or the start of any segment,
+     * which lowers the high watermark to it. A segment that is cut becomes the open one, and so does a closed one that
+     * ends at {@code position} in its epoch.
+     *
+     * <p>The future completes when the truncation is durable; unlike other changes, it may become visible only shortly
+     * before that. If a damaged file prevents a cut inside a segment, the future fails with {@link CorruptDataException}
+     * and nothing changes. A truncation at a segment boundary never fails.
      */
     CompletableFuture<Void> truncate(LogPosition position);
 

@@ -35,6 +35,7 @@ public record StorageConfig(
         int maxProducers) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
+    private static final int MAX_WAL_CHECKPOINTS = 3;
 
     public StorageConfig {
         checkMinimum("shardCount", shardCount, 1);
@@ -84,8 +85,7 @@ public record StorageConfig(
     }
 
     /**
-     * Returns the largest batch that a log accepts, and the largest size for which {@link LogStore#hasAppendCapacity}
-     * becomes true: a quarter of the tail cache, so 16 MiB or more with the production defaults.
+     * Returns the largest batch that the tail cache accepts: 16 MiB or more with the production defaults.
      */
     public int getMaxAppendBytes() {
         return tailCacheBytes / 4;
@@ -98,7 +98,36 @@ public record StorageConfig(
 
     /** Returns the amount of WAL since the last completed checkpoint at which appends wait. */
     public long getMaxWalBytes() {
-        return 2 * checkpointBytes + tailCacheBytes;
+        return MAX_WAL_CHECKPOINTS * checkpointBytes;
+    }
+
+    /**
+     * Returns this configuration with smaller WALs if they could otherwise take more than about a sixth of {@code
+     * capacityBytes}. Checkpoints then become more frequent, down to one per MiB.
+     */
+    public StorageConfig limitToCapacity(long capacityBytes) {
+        long limitBytes = Math.max(MIB, capacityBytes / 6 / shardCount / MAX_WAL_CHECKPOINTS);
+        if (limitBytes >= checkpointBytes) {
+            return this;
+        }
+        int fileBytes = (int) Math.min(walFileBytes, Long.highestOneBit(limitBytes / 4));
+        return withWalSizes(shardCount, tailCacheBytes, fileBytes, limitBytes);
+    }
+
+    public StorageConfig withWalSizes(int shardCount, int tailCacheBytes, int walFileBytes, long checkpointBytes) {
+        return new StorageConfig(
+                directory,
+                shardCount,
+                tailCacheBytes,
+                walFileBytes,
+                checkpointBytes,
+                ioBufferBytes,
+                indexIntervalBytes,
+                maxOpenFiles,
+                flushDelay,
+                checkpointInterval,
+                producerExpiration,
+                maxProducers);
     }
 
     private static void checkBlocks(String name, int value, int minimumBlockCount) {

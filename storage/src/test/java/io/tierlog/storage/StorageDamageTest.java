@@ -124,14 +124,19 @@ class StorageDamageTest {
     }
 
     @Test
-    void truncatesAtTheSegmentStartWhenTheBatchesBeforeTheCutAreCorrupt() throws IOException {
+    void refusesACutAfterCorruptBatchesButTruncatesAtTheSegmentStart() throws IOException {
         fixture.appendSynced(2, 100);
         fixture.log.closeSegment();
         fixture.appendSynced(3, 100);
         fixture.simulation.await(fixture.store.writeCheckpoint());
         fixture.disk.corruptFile(fixture.log.getSegments().getLast().getPath(), 100);
         fixture.restartNode();
-        fixture.simulation.await(fixture.log.truncate(new LogPosition(1, 4)));
+        fixture.log.advanceHighWatermark(3);
+        assertThat(fixture.simulation.awaitFailure(fixture.log.truncate(new LogPosition(1, 4))))
+                .isInstanceOf(CorruptDataException.class);
+        assertThat(fixture.log.getSyncedPosition()).isEqualTo(new LogPosition(1, 5));
+        fixture.simulation.await(fixture.log.truncate(new LogPosition(1, 2)));
+        assertThat(fixture.log.getHighWatermark()).isEqualTo(2);
         assertThat(fixture.log.getSyncedPosition()).isEqualTo(new LogPosition(1, 2));
         fixture.restartNode();
         assertThat(fixture.log.getEndOffset()).isEqualTo(2);

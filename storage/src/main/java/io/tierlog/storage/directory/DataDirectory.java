@@ -54,7 +54,6 @@ public final class DataDirectory {
 
     /** Reads the metadata. Without readable metadata, the directory gets a new id and no logs. */
     public DirectoryMetadata loadMetadata() throws IOException {
-        disk.createDirectoriesDurably(config.directory());
         // The previous process may have died between a rename and its sync.
         disk.syncDirectory(config.directory());
         DirectoryMetadata metadata;

@@ -47,18 +47,6 @@ public record DirectoryMetadata(
 
     /** Returns {@code config} with the sizes that the WALs were written with. */
     public StorageConfig applyLayout(StorageConfig config) {
-        return new StorageConfig(
-                config.directory(),
-                shardCount,
-                tailCacheBytes,
-                walFileBytes,
-                config.checkpointBytes(),
-                config.ioBufferBytes(),
-                config.indexIntervalBytes(),
-                config.maxOpenFiles(),
-                config.flushDelay(),
-                config.checkpointInterval(),
-                config.producerExpiration(),
-                config.maxProducers());
+        return config.withWalSizes(shardCount, tailCacheBytes, walFileBytes, config.checkpointBytes());
     }
 }

@@ -150,13 +150,19 @@ final class DiskReplicaLog implements ReplicaLog {
         checkWritable();
         long endOffset = Math.min(position.endOffset(), state.endOffset);
         Segment last = state.findSegment(endOffset - 1);
-        if (endOffset < state.highWatermark || (last != null && last.getEpoch() > position.epoch())) {
+        boolean isSegmentBoundary = endOffset == (last == null ? state.getStartOffset() : last.getEndOffset());
+        if ((endOffset < state.highWatermark && !isSegmentBoundary)
+                || (last != null && last.getEpoch() > position.epoch())) {
             throw new IllegalArgumentException("Cannot truncate partition=%s to %s: highWatermark=%d, epochs=%s"
                     .formatted(state.partitionId, position, state.highWatermark, state.epochs));
         }
         pendingCutOffset = endOffset;
         CompletableFuture<Void> result = new CompletableFuture<>();
-        segmentAccess.planTruncation(new LogPosition(position.epoch(), endOffset), last, cut -> commitCut(cut, result));
+        segmentAccess.planTruncation(
+                new LogPosition(position.epoch(), endOffset), last, cut -> commitCut(cut, result), error -> {
+                    pendingCutOffset = NO_PENDING_CUT;
+                    result.completeExceptionally(error);
+                });
         return result;
     }
 

@@ -58,7 +58,11 @@ final class SegmentAccess {
      * Passes the change that cuts the log at {@code position} to {@code onPlanned}: at once, unless {@code last}, the
      * segment with the last retained batch, must be shortened or reopened, which needs its file.
      */
-    void planTruncation(LogPosition position, @Nullable Segment last, Consumer<LogChange> onPlanned) {
+    void planTruncation(
+            LogPosition position,
+            @Nullable Segment last,
+            Consumer<LogChange> onPlanned,
+            Consumer<Throwable> onFailure) {
         boolean isLastUnchanged = last == null
                 || (last.getEndOffset() == position.endOffset()
                         && (!last.isClosed
@@ -76,11 +80,14 @@ final class SegmentAccess {
                 .handleCompletion(prefix, summary -> onPlanned.accept(createTruncation(position, summary)), error -> {
                     if (!(error instanceof IOException)) {
                         throw new IllegalStateException("Cannot truncate partition=" + log.getPartitionId(), error);
-                    } else if (last.file.getGeneration() == generation) {
-                        onPlanned.accept(planTruncationWithoutFile(position, last, error));
-                    } else {
+                    } else if (last.file.getGeneration() != generation) {
                         // The file has been repaired, or the log deleted.
-                        planTruncation(position, log.state.findSegment(position.endOffset() - 1), onPlanned);
+                        planTruncation(position, log.state.findSegment(position.endOffset() - 1), onPlanned, onFailure);
+                    } else if (last.getEndOffset() == position.endOffset()) {
+                        // Only the index was needed, and a segment can do without one.
+                        onPlanned.accept(new LogChange.Truncate(position, last.summary.copyTotals()));
+                    } else {
+                        onFailure.accept(error);
                     }
                 });
     }
@@ -109,19 +116,6 @@ final class SegmentAccess {
                     .formatted(log.getPartitionId(), position));
         }
         return new LogChange.Truncate(position, prefix);
-    }
-
-    private LogChange planTruncationWithoutFile(LogPosition position, Segment last, Throwable cause) {
-        if (last.getEndOffset() == position.endOffset()) {
-            return new LogChange.Truncate(position, last.summary.copyTotals());
-        }
-        LOGGER.warn(
-                "Truncating partition={} to offset={} instead of {}: {}",
-                log.getPartitionId(),
-                last.getStartOffset(),
-                position.endOffset(),
-                cause.getMessage());
-        return new LogChange.Truncate(new LogPosition(last.getEpoch(), last.getStartOffset()), null);
     }
 
     private void reportDamage(Segment segment, int generation, IOException error) {
