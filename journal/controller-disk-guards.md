@@ -33,6 +33,9 @@ leader, 750 and 820 ms after SIGSTOP, and 280 and 300 ms after SIGTERM.
   follower asks for an index that it has acknowledged, the transport makes the leader step down.
 - A torn or damaged log is cut at the damage, which makes it an old copy. If Ratis cannot open it, the member rejoins as empty.
 - A restore formats one member with the snapshot, and the others join. Formatting three would need three identical copies.
+- Removing a running leader showed two wrong assumptions. Ratis closed the member without calling `notifyServerShutdown`, and
+  `submitClientRequestAsync` then blocked the controller's event loop. The closing of the state machine now stops the node, and
+  entries are submitted from another thread.
 
 **Known limit.** With five voters, a leader that is cut off from the restarted member, and so is not among its three reports, still
 counts that member's earlier acknowledgement of an entry that is not committed yet. Three voters are not affected.

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;
@@ -171,18 +172,16 @@ final class RatisMember implements AutoCloseable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                 .build();
-        try {
-            return server.submitClientRequestAsync(request)
-                    .thenApply(reply -> {
-                        if (!reply.isSuccess()) {
-                            throw new CompletionException(reply.getException());
-                        }
-                        return reply.getMessage().getContent().equals(RatisStateMachine.ACCEPTED.getContent());
-                    })
-                    .orTimeout(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (IOException | RuntimeException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        // Despite its name, Ratis's submission blocks for as long as the server's lock is held.
+        return CompletableFuture.supplyAsync(() -> submitRequest(request), Thread::startVirtualThread)
+                .thenCompose(Function.identity())
+                .thenApply(reply -> {
+                    if (!reply.isSuccess()) {
+                        throw new CompletionException(reply.getException());
+                    }
+                    return reply.getMessage().getContent().equals(RatisStateMachine.ACCEPTED.getContent());
+                })
+                .orTimeout(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Replaces the voters {@code expectedMembers} by {@code members} through joint consensus, and waits for the commit. */
@@ -221,6 +220,14 @@ final class RatisMember implements AutoCloseable {
     public void close() throws IOException {
         running = false;
         server.close();
+    }
+
+    private CompletableFuture<RaftClientReply> submitRequest(RaftClientRequest request) {
+        try {
+            return server.submitClientRequestAsync(request);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     private MemberReport.Role getRole(RaftConfiguration configuration) {

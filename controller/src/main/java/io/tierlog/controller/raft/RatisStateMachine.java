@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -77,7 +76,12 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
-        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+        try {
+            getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+        } catch (IOException | RuntimeException e) {
+            failureHandler.accept(e);
+            throw e;
+        }
     }
 
     @Override
@@ -123,8 +127,9 @@ final class RatisStateMachine extends BaseStateMachine {
         failureHandler.accept(new IOException("Cannot write the metadata log", cause));
     }
 
+    /** Ratis closes a member by itself in several cases, and this is the only call that all of them make. */
     @Override
-    public void notifyServerShutdown(RoleInfoProto roleInfo, boolean allServers) {
+    public void close() {
         failureHandler.accept(new IllegalStateException(
                 "This controller has left the quorum: it was removed, or its metadata log failed"));
     }

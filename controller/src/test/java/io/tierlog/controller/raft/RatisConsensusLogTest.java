@@ -242,6 +242,14 @@ class RatisConsensusLogTest {
     }
 
     @Test
+    void removedLeaderAndRemovedFollowerStop() throws Exception {
+        startQuorum();
+        assertRemovalStopsNode(waitForLeader());
+        assertRemovalStopsNode(findFollower());
+        appendEntries(3);
+    }
+
+    @Test
     void restoredMemberTakesInEmptyMembersAndIgnoresOtherLineage() throws Exception {
         startQuorum();
         appendEntries(5);
@@ -291,6 +299,15 @@ class RatisConsensusLogTest {
         }
         forgetfulNode.start();
         nodes.get(2).start();
+    }
+
+    private void assertRemovalStopsNode(RaftTestNode node) throws Exception {
+        // A removal whose reply is lost cannot be repeated, so the result of the call is not the condition.
+        waitUntil(() -> succeeds(() -> client.removeMember(node.config.nodeId())) || !node.fatalErrors.isEmpty());
+        waitUntil(() -> !node.fatalErrors.isEmpty());
+        assertThat(node.fatalErrors.getFirst()).hasMessageContaining("has left the quorum");
+        node.stop();
+        nodes.remove(node);
     }
 
     private RaftTestNode createNode(int nodeId, SortedMap<Integer, Endpoint> raftAddresses) {
