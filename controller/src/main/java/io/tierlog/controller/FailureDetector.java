@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -93,13 +94,16 @@ final class FailureDetector {
     /** Returns this controller's wall clock, and the estimated one of each broker that is not silent. */
     List<Long> estimateWallClocksMs() {
         Clock clock = context.environment().clock();
-        List<Long> wallClocksMs = new ArrayList<>();
-        wallClocksMs.add(clock.getWallClockMillis());
+        // A restarted broker may have two sessions for a moment, and its clock must count once.
+        Map<Integer, Long> brokerClocksMs = new TreeMap<>();
         for (BrokerSession session : sessionsByStartId.values()) {
             if (!session.isClosed() && getSilenceNanos(session) < timeoutNanos) {
-                wallClocksMs.add(session.estimateWallClockMs(clock.getMonotonicNanos()));
+                brokerClocksMs.put(
+                        session.getHello().brokerId(), session.estimateWallClockMs(clock.getMonotonicNanos()));
             }
         }
+        List<Long> wallClocksMs = new ArrayList<>(brokerClocksMs.values());
+        wallClocksMs.add(clock.getWallClockMillis());
         return wallClocksMs;
     }
 

@@ -194,6 +194,19 @@ public final class PartitionLeader {
         advanceHighWatermark();
     }
 
+    /**
+     * Gives up the leadership and the ISR if a follower that has every committed record needs damaged batches. They are
+     * then uncommitted, and perhaps no replica can repair them.
+     */
+    void onDamageBlocksFollower(FollowerProgress follower) {
+        if (isr.isMember(follower) || replica.getState().eligibleReplicas().contains(follower.getBrokerId())) {
+            ShardContext context = shard.getContext();
+            context.controller()
+                    .sendRequest(new ControllerRequest.WithdrawReplica(
+                            log.getPartitionId(), leaderEpoch, context.brokerId()));
+        }
+    }
+
     /** Moves the high watermark to the lowest offset that the leader and every required follower have synced. */
     void advanceHighWatermark() {
         LogPosition syncedPosition = log.getSyncedPosition();

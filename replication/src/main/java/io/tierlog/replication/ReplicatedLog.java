@@ -12,6 +12,7 @@ import io.tierlog.storage.ReplicaLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -158,6 +159,13 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
         return leader;
     }
 
+    /** Returns the first damaged segment that the store cannot replace. */
+    Optional<LocalSegment> findUnuploadedDamage() {
+        return log.getSegments().stream()
+                .filter(segment -> segment.isDamaged() && segment.getEndOffset() > getRemoteEndOffset())
+                .findFirst();
+    }
+
     LogPosition getEndPosition() {
         return new LogPosition(log.getLastEpoch(), log.getEndOffset());
     }
@@ -272,7 +280,16 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
             follower = new PartitionFollower(this, shard.getFollowerStream(registration, log.getPartitionId()));
             follower.startFollowing();
         } else {
-            // The outcome is irrelevant: the report is repeated until the epoch changes.
+            sendReport(state);
+            scheduleRetry();
+        }
+    }
+
+    /** Reports the log's end. The outcome is irrelevant, since the report is repeated until the epoch changes. */
+    private void sendReport(PartitionState state) {
+        // A withdrawn replica must not win the next election with the damaged batches that it cannot replicate.
+        if (state.eligibleReplicas().contains(context.brokerId())
+                || findUnuploadedDamage().isEmpty()) {
             context.controller()
                     .sendRequest(new ControllerRequest.ReportLog(
                             log.getPartitionId(),
@@ -280,7 +297,6 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
                             context.brokerId(),
                             shard.getBrokerEpoch(),
                             getEndPosition()));
-            scheduleRetry();
         }
     }
 

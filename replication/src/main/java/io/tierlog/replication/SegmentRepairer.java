@@ -55,11 +55,7 @@ final class SegmentRepairer {
     }
 
     private void repairNextSegment() {
-        Optional<LocalSegment> damaged = stopped
-                ? Optional.empty()
-                : log.getSegments().stream()
-                        .filter(segment -> segment.isDamaged() && segment.getEndOffset() > replica.getRemoteEndOffset())
-                        .findFirst();
+        Optional<LocalSegment> damaged = stopped ? Optional.empty() : replica.findUnuploadedDamage();
         if (damaged.isEmpty()) {
             running = false;
         } else if (damaged.get().isClosed() && !getSources().isEmpty()) {

@@ -179,6 +179,9 @@ final class Subscription {
                         },
                         failure -> {
                             // The segment was evicted, or is damaged and awaits its repair.
+                            if (!ended && segment.isDamaged()) {
+                                leader.onDamageBlocksFollower(follower);
+                            }
                             context.loop().schedule(READ_RETRY_INTERVAL, this::requeueEntries);
                             onDone.run();
                         });

@@ -6,6 +6,7 @@ import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,17 +62,40 @@ final class DiskFaults {
                 random.nextBoolean() ? log.getSegments().getLast() : cluster.chooseElement(log.getSegments());
         SimulatedDisk disk = broker.getNode().getDisk();
         long sizeBytes = disk.listFiles().contains(segment.getPath()) ? disk.getFileSize(segment.getPath()) : 0;
-        if (sizeBytes == 0 || !claimFault(broker)) {
+        if (sizeBytes > 0 && claimFault(broker)) {
+            damagedEndOffsets.merge(partitionId, segment.getEndOffset(), Math::max);
+            damageFile(broker, segment.getPath());
+        }
+    }
+
+    /** Cuts the power, and then damages any file: the WAL, a checkpoint, a segment or one of the small ones. */
+    void damageFileOfStoppedBroker(SimulatedBroker broker) {
+        if (broker.findReadyBroker() == null || !claimFault(broker)) {
             return;
         }
+        for (PartitionId partitionId : partitions) {
+            ReplicaLog log = broker.findLog(partitionId);
+            damagedEndOffsets.merge(partitionId, log == null ? 0 : log.getEndOffset(), Math::max);
+        }
+        broker.getNode().losePower();
+        SimulatedDisk disk = broker.getNode().getDisk();
+        damageFile(
+                broker,
+                cluster.chooseElement(disk.listFiles().stream()
+                        .filter(path -> disk.getFileSize(path) > 0)
+                        .toList()));
+    }
+
+    private void damageFile(SimulatedBroker broker, Path path) {
+        SimulatedDisk disk = broker.getNode().getDisk();
+        long sizeBytes = disk.getFileSize(path);
         // A later copy of the disk would bring the damage back as a second fault.
         snapshots.computeIfAbsent(broker.getBrokerId(), brokerId -> disk.takeSnapshot());
-        damagedEndOffsets.merge(partitionId, segment.getEndOffset(), Math::max);
-        LOGGER.info("Damaging {} on brokerId={}", segment.getPath(), broker.getBrokerId());
+        LOGGER.info("Damaging {} on brokerId={}", path, broker.getBrokerId());
         if (random.nextBoolean()) {
-            disk.corruptFile(segment.getPath(), random.nextLong(sizeBytes));
+            disk.corruptFile(path, random.nextLong(sizeBytes));
         } else {
-            disk.truncateFile(segment.getPath(), random.nextLong(sizeBytes));
+            disk.truncateFile(path, random.nextLong(sizeBytes));
         }
     }
 

@@ -12,14 +12,17 @@ import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.PartitionHistory;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +46,8 @@ final class FaultInjector {
         ERASED_DISK,
         ROLLED_BACK_DISK,
         DAMAGED_SEGMENT,
+        DAMAGED_FILE,
+        FAILED_SYNC,
         ISOLATION,
         PARTITION,
         ONE_WAY_PARTITION,
@@ -100,6 +105,7 @@ final class FaultInjector {
         cluster.getControllers().clearFaults();
         for (SimulatedNode node : simulation.getNodes()) {
             node.getDisk().cancelScheduledCrash();
+            node.getDisk().setSyncsFailing(false);
             node.resume();
             node.resumeWorkers();
             restoreDiskSpeed(node);
@@ -147,6 +153,9 @@ final class FaultInjector {
             case ERASED_DISK -> applyTemporarily(() -> diskFaults.eraseDisk(broker), broker::startBroker);
             case ROLLED_BACK_DISK -> applyTemporarily(() -> diskFaults.rollBackDisk(broker), broker::startBroker);
             case DAMAGED_SEGMENT -> diskFaults.damageSegment(broker, partitionId);
+            case DAMAGED_FILE ->
+                applyTemporarily(() -> diskFaults.damageFileOfStoppedBroker(broker), broker::startBroker);
+            case FAILED_SYNC -> failSyncs(broker);
             case ISOLATION -> applyTemporarily(() -> network.isolate(node), network::healAll);
             case PARTITION ->
                 applyTemporarily(() -> network.partition(node, otherNode), () -> network.heal(node, otherNode));
@@ -196,6 +205,18 @@ final class FaultInjector {
         // The stop takes a varying time, so the start is attempted until the broker has stopped.
         for (int seconds : List.of(1, 3, 8, 20)) {
             simulation.schedule(Duration.ofSeconds(seconds), broker::startBroker);
+        }
+    }
+
+    private void failSyncs(SimulatedBroker broker) {
+        SimulatedNode node = broker.getNode();
+        if (broker.findReadyBroker() != null) {
+            node.allowFatalErrors(error -> Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                    .anyMatch(IOException.class::isInstance));
+            applyTemporarily(() -> node.getDisk().setSyncsFailing(true), () -> {
+                node.getDisk().setSyncsFailing(false);
+                broker.startBroker();
+            });
         }
     }
 

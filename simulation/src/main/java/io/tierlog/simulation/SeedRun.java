@@ -74,6 +74,9 @@ public final class SeedRun {
     }
 
     private void createTopic() {
+        if (random.nextInt(6) == 0) {
+            cluster.getBrokers().forEach(broker -> broker.setCapacityBytes(400_000));
+        }
         cluster.startAllNodes();
         cluster.waitUntilHealthy();
         Map<String, String> settings = new TreeMap<>();

@@ -27,6 +27,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--max-failures", description = "Stop after this many failed seeds (default: ${DEFAULT-VALUE}).")
     private int maxFailureCount = 10;
 
+    @Option(names = "--trace", description = "Also log what consumers receive.")
+    private boolean tracesClients;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
     }
@@ -47,7 +50,8 @@ public final class SimulatorCommand implements Callable<Integer> {
     }
 
     private void replaySeed() {
-        ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("io.tierlog")).setLevel(Level.DEBUG);
+        ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("io.tierlog"))
+                .setLevel(tracesClients ? Level.TRACE : Level.DEBUG);
         SeedRun run = new SeedRun(firstSeed);
         Simulation simulation = run.getSimulation();
         simulation.addEventHook(() -> MDC.put("timeMs", Long.toString(simulation.getNowNanos() / 1_000_000)));

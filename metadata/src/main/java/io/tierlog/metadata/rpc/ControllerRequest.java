@@ -49,7 +49,7 @@ public sealed interface ControllerRequest<R> {
     /** Moves leadership to another ISR member that has sent a heartbeat recently; rejected if there is none. */
     record ResignLeadership(PartitionId partitionId, int leaderEpoch) implements ControllerRequest<Done> {}
 
-    /** Takes a follower out of the ISR and the eligible set, before it discards records that may be committed. */
+    /** Takes a replica with a damaged segment out of the leadership, the ISR and the eligible set. */
     record WithdrawReplica(PartitionId partitionId, int leaderEpoch, int brokerId) implements ControllerRequest<Done> {}
 
     /**

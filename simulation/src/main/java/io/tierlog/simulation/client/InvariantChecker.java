@@ -20,9 +20,13 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks, after every event, the invariants that can be read from the logs, the metadata and the bucket. */
 public final class InvariantChecker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(InvariantChecker.class);
+
     /** What has been observed of one partition. */
     private static final class Observation {
         private final PartitionHistory history;
@@ -123,6 +127,12 @@ public final class InvariantChecker {
             if (previous == null || partition.remoteLog() != previous.remoteLog()) {
                 checkRemoteChain(
                         observation, previous == null ? partition : previous, partition.remoteLog(), image.clusterId());
+            }
+            if (previous != null && partition.state() != previous.state()) {
+                LOGGER.debug(
+                        "partition={} is now {}",
+                        observation.history.getPartitionId().index(),
+                        partition.state());
             }
             observation.partition = partition;
         }

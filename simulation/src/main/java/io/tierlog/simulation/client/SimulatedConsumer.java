@@ -22,12 +22,15 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A consumer that reads some partitions from one broker at a time, with random fetch parameters, with or without a
  * session, and checks every response. It sends no leader epoch, so nothing protects it from a stale leader.
  */
 public final class SimulatedConsumer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedConsumer.class);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
 
     private final SimulatedCluster cluster;
@@ -37,8 +40,7 @@ public final class SimulatedConsumer {
     private final Map<PartitionId, Long> positions = new LinkedHashMap<>();
     private final String rack;
     private final boolean usesSession;
-    private @Nullable Session session;
-    private int preferredBrokerId = -1;
+    private final Map<PartitionId, Integer> preferredBrokerIds = new HashMap<>();
     private boolean running;
 
     /** The state of one connection, of which {@code readSession} belongs to the broker. */
@@ -89,22 +91,31 @@ public final class SimulatedConsumer {
 
     /** Returns whether this consumer has passed every record that any client knows of. */
     public boolean hasReadEverything() {
+        return findUnreadPartitions().isEmpty();
+    }
+
+    private List<PartitionId> findUnreadPartitions() {
         return positions.entrySet().stream()
-                .allMatch(entry -> checker.getHistory(entry.getKey())
+                .filter(entry -> checker.getHistory(entry.getKey())
                                 .getRecordIdsByOffset()
                                 .ceilingKey(entry.getValue())
-                        == null);
+                        != null)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private void openSession() {
         if (!running) {
             return;
         }
-        PartitionId chosen = cluster.chooseElement(List.copyOf(positions.keySet()));
-        ClientConnection connection =
-                preferredBrokerId > 0 ? cluster.connectToBroker(preferredBrokerId) : cluster.connectToLeader(chosen);
-        preferredBrokerId = -1;
-        session = new Session(
+        List<PartitionId> unreadPartitions = findUnreadPartitions();
+        PartitionId chosen =
+                cluster.chooseElement(unreadPartitions.isEmpty() ? List.copyOf(positions.keySet()) : unreadPartitions);
+        Integer preferredBrokerId = preferredBrokerIds.remove(chosen);
+        ClientConnection connection = preferredBrokerId != null
+                ? cluster.connectToBroker(preferredBrokerId)
+                : cluster.connectToLeader(chosen);
+        Session session = new Session(
                 connection,
                 new LinkedHashSet<>(positions.keySet()),
                 1 + simulation.getRandom().nextInt(30));
@@ -152,11 +163,7 @@ public final class SimulatedConsumer {
             if (failure == null) {
                 handleResponse(current, reads, maxBytes);
             }
-            if (failure == null
-                    && running
-                    && !current.partitions.isEmpty()
-                    && preferredBrokerId < 0
-                    && --current.remainingFetchCount > 0) {
+            if (failure == null && running && !current.partitions.isEmpty() && --current.remainingFetchCount > 0) {
                 sendFetch(current);
             } else {
                 closeSession(current);
@@ -181,6 +188,13 @@ public final class SimulatedConsumer {
             PartitionHistory history = checker.getHistory(read.partitionId());
             long fetchOffset = Objects.requireNonNull(current.sentPositions.get(read.partitionId()));
             totalBytes += read.records().readableBytes();
+            LOGGER.trace(
+                    "Consumer {} (rack={}) at fetchOffset={} got {} from brokerId={}",
+                    name,
+                    rack,
+                    fetchOffset,
+                    read,
+                    current.connection.getBrokerId());
             if (read.error() == Errors.OFFSET_OUT_OF_RANGE) {
                 long logStartOffset =
                         cluster.getPartition(read.partitionId()).remoteLog().logStartOffset();
@@ -192,8 +206,10 @@ public final class SimulatedConsumer {
                 positions.replace(read.partitionId(), fetchOffset, logStartOffset);
             } else if (read.error() != Errors.NONE) {
                 current.partitions.remove(read.partitionId());
+            } else if (read.preferredReplicaId() > 0) {
+                preferredBrokerIds.put(read.partitionId(), read.preferredReplicaId());
+                current.partitions.remove(read.partitionId());
             } else {
-                preferredBrokerId = Math.max(preferredBrokerId, read.preferredReplicaId());
                 batchCount += checkRecords(history, read, fetchOffset);
             }
             read.records().release();

@@ -65,6 +65,8 @@ public final class SimulatedBroker {
             return;
         }
         node.getDisk().cancelScheduledCrash();
+        node.getDisk().setSyncsFailing(false);
+        node.allowFatalErrors(error -> false);
         NodeEnvironment environment = node.start();
         shardCount = shardCount == 0 || simulation.getRandom().nextInt(4) == 0
                 ? 1 + simulation.getRandom().nextInt(2)
