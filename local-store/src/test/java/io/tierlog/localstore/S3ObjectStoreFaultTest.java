@@ -81,7 +81,7 @@ class S3ObjectStoreFaultTest {
         assertThat(metrics.getValue("store_requests_total")).isEqualTo(2);
         assertThat(metrics.getValue("store_uploaded_bytes_total")).isEqualTo(content.length);
         assertThat(metrics.getValue("store_downloaded_bytes_total")).isEqualTo(1000);
-        assertThat(store.getLastError()).isNull();
+        assertThat(metrics.getValue("store_errors_total")).isZero();
     }
 
     @Test
@@ -106,7 +106,7 @@ class S3ObjectStoreFaultTest {
     void classifiesFailureAndRecovers(Fault fault, Reason expectedReason) {
         proxy.setRules(injectFault(fault));
         assertFailure(store.putObjectIfAbsent(KEY, ByteBuffer.wrap(content)), expectedReason);
-        assertThat(store.getLastError().message()).contains("PutObject", KEY);
+        
         assertThat(metrics.getValue("store_errors_total")).isEqualTo(1);
 
         proxy.setRules();

@@ -1,6 +1,8 @@
 package io.tierlog.cli.cluster;
 
-import io.tierlog.cli.node.NodeProcesses;
+import io.tierlog.controller.ControllerProcess;
+
+
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.ParallelCalls;
 import io.tierlog.common.config.NodeConfig;
@@ -77,7 +79,7 @@ public final class ClusterDirectory {
             }
             if (newCluster) {
                 ParallelCalls.applyToAll(layout.listNodes(NodeName.Kind.CONTROLLER), controller -> {
-                    NodeProcesses.formatController(
+                    ControllerProcess.format(
                             NodeConfig.load(getNode(controller).getConfigFile()));
                     return controller;
                 });

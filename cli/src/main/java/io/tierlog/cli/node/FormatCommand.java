@@ -1,5 +1,7 @@
 package io.tierlog.cli.node;
 
+import io.tierlog.controller.ControllerProcess;
+
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.common.config.NodeConfig;
@@ -25,7 +27,7 @@ public final class FormatCommand extends BaseCommand {
             throw new CommandException(
                     "format needs a configuration with role=controller; a broker needs no formatting");
         }
-        NodeProcesses.formatController(config);
+        ControllerProcess.format(config);
         printResult(
                 Map.of("dataDirectory", config.dataDirectory().toString()),
                 "Formatted controller %d in %s".formatted(config.nodeId(), config.dataDirectory()));

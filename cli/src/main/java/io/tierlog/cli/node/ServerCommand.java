@@ -1,5 +1,8 @@
 package io.tierlog.cli.node;
 
+import io.tierlog.controller.ControllerProcess;
+import io.tierlog.server.BrokerProcess;
+
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.objectstore.BucketCheck;
@@ -23,7 +26,7 @@ public final class ServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         NodeConfig config = configOption.loadConfig();
-        AutoCloseable node = NodeProcesses.startNode(config);
+        AutoCloseable node = switch (config.role()) { case BROKER -> BrokerProcess.start(config); case CONTROLLER -> ControllerProcess.start(config); };
         Thread.ofVirtual().name("bucket-check").start(() -> checkBucket(config));
         return ForegroundService.runUntilSignal(node);
     }

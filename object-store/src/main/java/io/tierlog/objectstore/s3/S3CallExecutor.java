@@ -38,7 +38,7 @@ final class S3CallExecutor implements AutoCloseable {
     private final LongAdder throttledCount;
     private final LongAdder timeoutCount;
     private final LongAdder inFlightCount = new LongAdder();
-    private volatile @Nullable StoreError lastError;
+    
     private volatile @Nullable S3Client client;
 
     S3CallExecutor(S3Config config, Metrics metrics) {
@@ -76,10 +76,7 @@ final class S3CallExecutor implements AutoCloseable {
                 .thenAccept(_ -> {});
     }
 
-    @Nullable
-    StoreError getLastError() {
-        return lastError;
-    }
+    
 
     ObjectStoreException recordFailure(String operation, String key, Throwable failure) {
         Reason reason = classifyFailure(failure);
@@ -91,7 +88,7 @@ final class S3CallExecutor implements AutoCloseable {
         } else if (reason == Reason.TIMED_OUT) {
             timeoutCount.increment();
         }
-        lastError = new StoreError(System.currentTimeMillis(), reason, message);
+        
         return new ObjectStoreException(reason, message, failure);
     }
 

@@ -56,10 +56,7 @@ public final class S3ObjectStore implements ObjectStore {
         return new S3ObjectStore(S3Config.createForNode(nodeConfig, System.getenv()), metrics);
     }
 
-    /** Returns the most recent failure, or null if no call has failed. */
-    public @Nullable StoreError getLastError() {
-        return executor.getLastError();
-    }
+    
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuffer content) {
