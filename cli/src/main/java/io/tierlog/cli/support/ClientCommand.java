@@ -63,7 +63,7 @@ public abstract class ClientCommand extends BaseCommand {
         OperatorClient client = createOperatorClient();
         try {
             client.sendRequest(new OperatorRequest.DescribeCluster());
-        } catch (RequestException | SocketTimeoutException _) {
+        } catch (RequestException _) {
             // A broker accepted the connection. The command's own requests may need fewer permissions.
         }
         return Admin.create(createClientProperties());
