@@ -106,7 +106,7 @@ class S3ObjectStoreFaultTest {
     void classifiesFailureAndRecovers(Fault fault, Reason expectedReason) {
         proxy.setRules(injectFault(fault));
         assertFailure(store.putObjectIfAbsent(KEY, ByteBuffer.wrap(content)), expectedReason);
-        
+
         assertThat(metrics.getValue("store_errors_total")).isEqualTo(1);
 
         proxy.setRules();

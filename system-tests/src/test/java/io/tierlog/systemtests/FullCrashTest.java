@@ -1,8 +1,10 @@
 package io.tierlog.systemtests;
 
-import java.util.concurrent.Semaphore;
+import static org.assertj.core.api.Assertions.assertThat;
 
-
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -10,28 +12,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.systemtests.harness.TestClients;
-import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.systemtests.harness.Programs;
-import io.tierlog.systemtests.harness.CommandResult;
-import io.tierlog.systemtests.harness.ServiceProcess;
-import io.tierlog.systemtests.harness.MinioServer;
-import io.tierlog.benchmark.load.LoadConfig;
-import io.tierlog.benchmark.load.LoadGenerator;
-import io.tierlog.benchmark.load.Workload;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.JsonNode;
+
 /** Every node, the store included, gets SIGKILL at once while producers write and segments upload. */
 class FullCrashTest {
     private static final String TOPIC = "events";
@@ -54,7 +42,8 @@ class FullCrashTest {
         clients.createTieredTopic(TOPIC, PARTITION_COUNT);
         int sentCount;
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            var producer = cluster.addResource(clients.createProducer(Map.of("delivery.timeout.ms", 300_000, "max.block.ms", 300_000)));
+            var producer = cluster.addResource(
+                    clients.createProducer(Map.of("delivery.timeout.ms", 300_000, "max.block.ms", 300_000)));
             var writer = executor.submit(() -> writeRecords(producer));
             try {
                 for (int round = 0; round < CRASH_COUNT; round++) {
@@ -78,7 +67,9 @@ class FullCrashTest {
 
     private void waitForMoreAcknowledgements() throws Exception {
         int expectedCount = acknowledged.size() + RECORDS_PER_ROUND;
-        Conditions.waitUntil(expectedCount + " records are acknowledged", () -> acknowledged.size() >= expectedCount || !failures.isEmpty());
+        Conditions.waitUntil(
+                expectedCount + " records are acknowledged",
+                () -> acknowledged.size() >= expectedCount || !failures.isEmpty());
     }
 
     /** Keeps a bounded number of records in flight, and returns how many it sent. */
@@ -88,14 +79,16 @@ class FullCrashTest {
         while (!stopRequested) {
             if (inFlight.tryAcquire(100, TimeUnit.MILLISECONDS)) {
                 int sequence = sentCount++;
-                producer.send(new ProducerRecord<>(TOPIC, Integer.toString(sequence), createValue(sequence)), (metadata, failure) -> {
-                    if (failure == null) {
-                        acknowledged.put(sequence, new Position(metadata.partition(), metadata.offset()));
-                    } else {
-                        failures.add(failure);
-                    }
-                    inFlight.release();
-                });
+                producer.send(
+                        new ProducerRecord<>(TOPIC, Integer.toString(sequence), createValue(sequence)),
+                        (metadata, failure) -> {
+                            if (failure == null) {
+                                acknowledged.put(sequence, new Position(metadata.partition(), metadata.offset()));
+                            } else {
+                                failures.add(failure);
+                            }
+                            inFlight.release();
+                        });
             }
         }
         return sentCount;
@@ -107,7 +100,9 @@ class FullCrashTest {
             for (var record : clients.readPartition(new TopicPartition(TOPIC, partition))) {
                 int sequence = Integer.parseInt(record.key());
                 assertThat(record.value()).isEqualTo(createValue(sequence));
-                assertThat(positions.put(sequence, new Position(partition, record.offset()))).as("earlier position of record %d", sequence).isNull();
+                assertThat(positions.put(sequence, new Position(partition, record.offset())))
+                        .as("earlier position of record %d", sequence)
+                        .isNull();
             }
         }
         return positions;

@@ -1,8 +1,12 @@
 package io.tierlog.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.localstore.proxy.ProxyStatistics;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,23 +20,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.systemtests.harness.TestClients;
-import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.systemtests.harness.Programs;
-import io.tierlog.systemtests.harness.CommandResult;
-import io.tierlog.systemtests.harness.ServiceProcess;
-import io.tierlog.systemtests.harness.MinioServer;
-import io.tierlog.benchmark.load.LoadConfig;
-import io.tierlog.benchmark.load.LoadGenerator;
-import io.tierlog.benchmark.load.Workload;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.JsonNode;
+
 /** Stock Java clients write and read while segments upload, and later read the same records from the store. */
 class MainJobTest {
     private static final String TOPIC = "events";
@@ -44,7 +33,8 @@ class MainJobTest {
 
     private record StoredRecord(int partition, long offset, long timestampMs, String key, String value) {
         static StoredRecord copyRecord(ConsumerRecord<String, String> record) {
-            return new StoredRecord(record.partition(), record.offset(), record.timestamp(), record.key(), record.value());
+            return new StoredRecord(
+                    record.partition(), record.offset(), record.timestamp(), record.key(), record.value());
         }
     }
 
@@ -62,20 +52,25 @@ class MainJobTest {
 
     private void runMainJob() throws Exception {
         TestClients clients = cluster.start();
-        cluster.getStoreFaults().setRules(
-                FaultRule.addLatency(Duration.ofMillis(30)),
-                FaultRule.injectFault(Fault.THROTTLE).withInterval(11),
-                FaultRule.injectFault(Fault.SERVER_ERROR).withInterval(13));
+        cluster.getStoreFaults()
+                .setRules(
+                        FaultRule.addLatency(Duration.ofMillis(30)),
+                        FaultRule.injectFault(Fault.THROTTLE).withInterval(11),
+                        FaultRule.injectFault(Fault.SERVER_ERROR).withInterval(13));
         clients.createTopic(new NewTopic(TOPIC, PARTITION_COUNT, (short) 3).configs(Map.of("segment.bytes", "65536")));
 
         List<StoredRecord> acknowledged = produceRecords(clients);
         assertThat(readRecords(clients)).isEqualTo(acknowledged);
-        clients.waitForPartitions(TOPIC, "an uploaded segment", partition -> partition.metadata().remoteEndOffset() > 0);
-        assertThat(clients.getOffset(new TopicPartition(TOPIC, 0), OffsetSpec.earliestLocal())).isZero();
+        clients.waitForPartitions(
+                TOPIC, "an uploaded segment", partition -> partition.metadata().remoteEndOffset() > 0);
+        assertThat(clients.getOffset(new TopicPartition(TOPIC, 0), OffsetSpec.earliestLocal()))
+                .isZero();
 
-        cluster.runCommand("topic", "alter", "--topic", TOPIC, "--config", "local.retention.ms=1000").requireSuccess();
+        cluster.runCommand("topic", "alter", "--topic", TOPIC, "--config", "local.retention.ms=1000")
+                .requireSuccess();
         clients.flushAndEvict(TOPIC);
-        long initialDownloadedBytes = cluster.getStoreFaults().getStatistics().total().downloadedBytes();
+        long initialDownloadedBytes =
+                cluster.getStoreFaults().getStatistics().total().downloadedBytes();
         assertThat(readRecords(clients)).isEqualTo(acknowledged);
         ProxyStatistics statistics = cluster.getStoreFaults().getStatistics();
         assertThat(statistics.total().downloadedBytes()).isGreaterThan(initialDownloadedBytes);
@@ -94,7 +89,8 @@ class MainJobTest {
                 sends.add(send);
                 producer.send(new ProducerRecord<>(TOPIC, key, value), (metadata, failure) -> {
                     if (failure == null) {
-                        send.complete(new StoredRecord(metadata.partition(), metadata.offset(), metadata.timestamp(), key, value));
+                        send.complete(new StoredRecord(
+                                metadata.partition(), metadata.offset(), metadata.timestamp(), key, value));
                     } else {
                         send.completeExceptionally(failure);
                     }
@@ -110,7 +106,8 @@ class MainJobTest {
     private static List<StoredRecord> readRecords(TestClients clients) throws Exception {
         List<StoredRecord> records = new ArrayList<>();
         for (int index = 0; index < PARTITION_COUNT; index++) {
-            clients.readPartition(new TopicPartition(TOPIC, index)).forEach(record -> records.add(StoredRecord.copyRecord(record)));
+            clients.readPartition(new TopicPartition(TOPIC, index))
+                    .forEach(record -> records.add(StoredRecord.copyRecord(record)));
         }
         return records;
     }

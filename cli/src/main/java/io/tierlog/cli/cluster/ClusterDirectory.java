@@ -1,11 +1,9 @@
 package io.tierlog.cli.cluster;
 
-import io.tierlog.controller.ControllerProcess;
-
-
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.ParallelCalls;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.controller.ControllerProcess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -79,8 +77,7 @@ public final class ClusterDirectory {
             }
             if (newCluster) {
                 ParallelCalls.applyToAll(layout.listNodes(NodeName.Kind.CONTROLLER), controller -> {
-                    ControllerProcess.format(
-                            NodeConfig.load(getNode(controller).getConfigFile()));
+                    ControllerProcess.format(NodeConfig.load(getNode(controller).getConfigFile()));
                     return controller;
                 });
             }

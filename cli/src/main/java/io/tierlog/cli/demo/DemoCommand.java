@@ -5,10 +5,12 @@ import io.tierlog.cli.cluster.ClusterLayout;
 import io.tierlog.cli.cluster.ClusterStarter;
 import io.tierlog.cli.cluster.ClusterStopper;
 import io.tierlog.cli.cluster.PortRange;
+import io.tierlog.cli.node.JvmOptions;
 import io.tierlog.cli.support.BaseCommand;
 import java.io.Closeable;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -50,13 +52,16 @@ public final class DemoCommand extends BaseCommand {
             ClusterDirectory directory, ClusterLayout layout, Consumer<String> output) throws Exception {
         output.accept("Starting 3 brokers, 3 controllers and an S3 store in " + directory.getPath());
         directory.configureCluster(layout, Map.of());
+        // The demo ends before the optimizing compiler pays off, and on a small machine it would take the nodes' cores.
+        Map<String, String> environment = new HashMap<>(System.getenv());
+        environment.putIfAbsent(JvmOptions.EXTRA_OPTIONS_VARIABLE, "-XX:TieredStopAtLevel=1");
         ClusterStopper stopper = new ClusterStopper(directory, output);
         try {
-            ClusterStarter starter = new ClusterStarter(directory, System.getenv(), output);
+            ClusterStarter starter = new ClusterStarter(directory, environment, output);
             starter.launchNodes(layout.listNodes());
             starter.waitUntilReady(layout.listNodes(), START_TIMEOUT);
             output.accept("The cluster serves the Kafka protocol on " + layout.getBootstrapServers());
-            DemoScenario.Result result = new DemoScenario(directory, output).runSteps();
+            DemoScenario.Result result = new DemoScenario(directory, environment, output).runSteps();
             output.accept("Stopping the cluster");
             stopper.stopNodes(layout.listNodes());
             return result;

@@ -40,14 +40,17 @@ final class DemoScenario {
     record Result(int eventCount, int killedBrokerId, long storeFaultCount, long replayDownloadedBytes) {}
 
     private final ClusterDirectory directory;
+    private final Map<String, String> environment;
     private final String bootstrapServers;
     private final OperatorClient client;
     private final FaultControl storeFaults;
     private final Consumer<String> output;
     private long startNanos;
 
-    DemoScenario(ClusterDirectory directory, Consumer<String> output) throws IOException {
+    DemoScenario(ClusterDirectory directory, Map<String, String> environment, Consumer<String> output)
+            throws IOException {
         this.directory = directory;
+        this.environment = environment;
         this.output = output;
         ClusterLayout layout = directory.readLayout();
         bootstrapServers = layout.getBootstrapServers();
@@ -70,7 +73,7 @@ final class DemoScenario {
             killedBrokerId = killLeader();
             reportProgress(writer, liveReader, 3);
             output.accept("Restarting broker " + killedBrokerId);
-            new ClusterStarter(directory, System.getenv(), output)
+            new ClusterStarter(directory, environment, output)
                     .launchNodes(List.of(NodeName.nameBroker(killedBrokerId)));
             reportProgress(writer, liveReader, 4);
             writer.finishWriting();

@@ -1,10 +1,9 @@
 package io.tierlog.cli.node;
 
-import io.tierlog.controller.ControllerProcess;
-
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.controller.ControllerProcess;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

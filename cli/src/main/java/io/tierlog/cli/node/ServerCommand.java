@@ -1,13 +1,12 @@
 package io.tierlog.cli.node;
 
-import io.tierlog.controller.ControllerProcess;
-import io.tierlog.server.BrokerProcess;
-
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.controller.ControllerProcess;
 import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
+import io.tierlog.server.BrokerProcess;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
@@ -26,7 +25,10 @@ public final class ServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         NodeConfig config = configOption.loadConfig();
-        AutoCloseable node = switch (config.role()) { case BROKER -> BrokerProcess.start(config); case CONTROLLER -> ControllerProcess.start(config); };
+        AutoCloseable node = switch (config.role()) {
+            case BROKER -> BrokerProcess.start(config);
+            case CONTROLLER -> ControllerProcess.start(config);
+        };
         Thread.ofVirtual().name("bucket-check").start(() -> checkBucket(config));
         return ForegroundService.runUntilSignal(node);
     }

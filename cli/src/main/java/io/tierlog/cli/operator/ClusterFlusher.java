@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** Uploads every record that was committed before the call. Repeats its requests while leadership moves. */
 public final class ClusterFlusher {
     /**
- * Short, so that a frozen broker delays the retry on its successor only briefly. Each request covers the records
- * committed until then, so a later round gets twice the duration of the longest one, until that exceeds the upload lag.
- */
-private static final long INITIAL_ROUND_TIMEOUT_MS = 10_000;
+     * Short, so that a frozen broker delays the retry on its successor only briefly. Each request covers the records
+     * committed until then, so a later round gets twice the duration of the longest one, until that exceeds the upload lag.
+     */
+    private static final long INITIAL_ROUND_TIMEOUT_MS = 10_000;
 
     private static final int MAX_LISTED_PARTITION_COUNT = 5;
 
@@ -38,7 +38,8 @@ private static final long INITIAL_ROUND_TIMEOUT_MS = 10_000;
     private final Set<PartitionId> flushedPartitions = new HashSet<>();
     private final Map<PartitionId, String> failureMessages = new HashMap<>();
     private List<PendingPartition> pendingPartitions = List.of();
-    private String clusterFailure = ""; private long roundTimeoutMs = INITIAL_ROUND_TIMEOUT_MS;
+    private String clusterFailure = "";
+    private long roundTimeoutMs = INITIAL_ROUND_TIMEOUT_MS;
 
     private record PendingPartition(PartitionId id, String name, int leaderId) {}
 
@@ -93,9 +94,14 @@ private static final long INITIAL_ROUND_TIMEOUT_MS = 10_000;
                 .filter(broker ->
                         pendingPartitions.stream().anyMatch(partition -> partition.leaderId() == broker.brokerId()))
                 .toList();
-        long startNanos = System.nanoTime(); int timeoutMs = Math.clamp(Math.min(roundTimeoutMs, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - startNanos)), 1, Integer.MAX_VALUE);
+        long startNanos = System.nanoTime();
+        int timeoutMs = Math.clamp(
+                Math.min(roundTimeoutMs, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - startNanos)),
+                1,
+                Integer.MAX_VALUE);
         ParallelCalls.applyToAll(leaders, leader -> flushBroker(leader, timeoutMs))
-                .forEach(this::recordRound); roundTimeoutMs = Math.max(roundTimeoutMs, 2 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                .forEach(this::recordRound);
+        roundTimeoutMs = Math.max(roundTimeoutMs, 2 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         pendingPartitions = pendingPartitions.stream()
                 .filter(partition -> !flushedPartitions.contains(partition.id()))
                 .toList();

@@ -38,7 +38,7 @@ final class S3CallExecutor implements AutoCloseable {
     private final LongAdder throttledCount;
     private final LongAdder timeoutCount;
     private final LongAdder inFlightCount = new LongAdder();
-    
+
     private volatile @Nullable S3Client client;
 
     S3CallExecutor(S3Config config, Metrics metrics) {
@@ -76,8 +76,6 @@ final class S3CallExecutor implements AutoCloseable {
                 .thenAccept(_ -> {});
     }
 
-    
-
     ObjectStoreException recordFailure(String operation, String key, Throwable failure) {
         Reason reason = classifyFailure(failure);
         String message = "%s failed (bucket=%s, key=%s, reason=%s): %s"
@@ -88,7 +86,7 @@ final class S3CallExecutor implements AutoCloseable {
         } else if (reason == Reason.TIMED_OUT) {
             timeoutCount.increment();
         }
-        
+
         return new ObjectStoreException(reason, message, failure);
     }
 

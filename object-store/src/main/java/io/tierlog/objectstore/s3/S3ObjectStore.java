@@ -56,8 +56,6 @@ public final class S3ObjectStore implements ObjectStore {
         return new S3ObjectStore(S3Config.createForNode(nodeConfig, System.getenv()), metrics);
     }
 
-    
-
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuffer content) {
         return writeObject(key, content.slice(), null).thenAccept(_ -> {});

@@ -75,9 +75,13 @@ public final class OperatorClient {
             List<String> failures = new ArrayList<>();
             for (InetSocketAddress address :
                     ClientUtils.parseAndValidateAddresses(servers, ClientDnsLookup.USE_ALL_DNS_IPS)) {
-                try { connect(selector, address);
-// A frozen broker still accepts connections. Only a request that changes nothing may be repeated.
-if (request instanceof OperatorRequest.DescribeCluster) { return exchangeMessages(selector, request); } } catch (IOException e) {
+                try {
+                    connect(selector, address);
+                    // A frozen broker still accepts connections. Only a request that changes nothing may be repeated.
+                    if (request instanceof OperatorRequest.DescribeCluster) {
+                        return exchangeMessages(selector, request);
+                    }
+                } catch (IOException e) {
                     selector.close(CONNECTION_ID);
                     failures.add("%s:%d: %s".formatted(address.getHostString(), address.getPort(), e.getMessage()));
                     continue;

@@ -1,8 +1,15 @@
 package io.tierlog.systemtests.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.systemtests.harness.CommandResult;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -11,23 +18,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.systemtests.harness.TestClients;
-import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.systemtests.harness.Programs;
-import io.tierlog.systemtests.harness.CommandResult;
-import io.tierlog.systemtests.harness.ServiceProcess;
-import io.tierlog.systemtests.harness.MinioServer;
-import io.tierlog.benchmark.load.LoadConfig;
-import io.tierlog.benchmark.load.LoadGenerator;
-import io.tierlog.benchmark.load.Workload;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.JsonNode;
+
 /** The commands that talk to a running cluster. */
 class ClientCommandsTest {
     @RegisterExtension
@@ -42,10 +34,18 @@ class ClientCommandsTest {
 
     @Test
     void createsAltersDescribesAndDeletesTopic() throws Exception {
-        assertThat(runForJson("topic create --topic scans --partitions 2 --config retention.ms=86400000").get("replicationFactor").asInt()).isEqualTo(3);
-        assertThat(runCommand("topic create --topic scans").requireExitCode(1).stderr()).contains("scans", "exists");
-        assertThat(runCommand("topic alter --topic scans --config no.such.setting=1").requireExitCode(1).stderr()).contains("no.such.setting");
-        runCommand("topic alter --topic scans --partitions 3 --config segment.ms=60000 --delete-config retention.ms").requireSuccess();
+        assertThat(runForJson("topic create --topic scans --partitions 2 --config retention.ms=86400000")
+                        .get("replicationFactor")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(runCommand("topic create --topic scans").requireExitCode(1).stderr())
+                .contains("scans", "exists");
+        assertThat(runCommand("topic alter --topic scans --config no.such.setting=1")
+                        .requireExitCode(1)
+                        .stderr())
+                .contains("no.such.setting");
+        runCommand("topic alter --topic scans --partitions 3 --config segment.ms=60000 --delete-config retention.ms")
+                .requireSuccess();
 
         JsonNode description = runForJson("topic describe --topic scans");
         assertThat(description.get("settings")).hasToString("{\"segment.ms\":\"60000\"}");
@@ -53,22 +53,44 @@ class ClientCommandsTest {
         assertThat(runCommand("topic list").requireSuccess().stdout().lines()).contains("scans");
 
         runCommand("topic delete --topic scans").requireSuccess();
-        assertThat(runCommand("topic describe --topic scans --json").requireExitCode(1).parseJson().get("error").asText()).contains("does not exist");
+        assertThat(runCommand("topic describe --topic scans --json")
+                        .requireExitCode(1)
+                        .parseJson()
+                        .get("error")
+                        .asText())
+                .contains("does not exist");
     }
 
     @Test
     void producesFlushesAndConsumesFromStore() throws Exception {
         clients.createTieredTopic("lines", 1);
         String lines = "truck-1=Gdańsk\ntruck-2=\n=a=b\n";
-        CLUSTER.runCommandWithInput(lines, "produce", "--topic=lines", "--key-separator==").requireSuccess();
-        assertThat(runForJson("flush --topic lines").get("flushedPartitionCount").asInt()).isEqualTo(1);
-        assertThat(runForJson("topic describe --topic lines").at("/partitions/0/remoteEndOffset").asLong()).isEqualTo(3);
+        CLUSTER.runCommandWithInput(lines, "produce", "--topic=lines", "--key-separator==")
+                .requireSuccess();
+        assertThat(runForJson("flush --topic lines")
+                        .get("flushedPartitionCount")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(runForJson("topic describe --topic lines")
+                        .at("/partitions/0/remoteEndOffset")
+                        .asLong())
+                .isEqualTo(3);
         clients.flushAndEvict("lines");
 
-        assertThat(runCommand("consume --topic lines --key-separator==").requireSuccess().stdout()).isEqualTo(lines);
-        assertThat(runForJson("consume --topic lines --from 1").findValuesAsText("key")).containsExactly("truck-2", "");
-        assertThat(runCommand("consume --topic lines --follow --max-records 1").requireSuccess().stdout()).isEqualTo("Gdańsk\n");
-        assertThat(runCommand("consume --topic lines --from 4").requireExitCode(1).stderr()).contains("ends at 3");
+        assertThat(runCommand("consume --topic lines --key-separator==")
+                        .requireSuccess()
+                        .stdout())
+                .isEqualTo(lines);
+        assertThat(runForJson("consume --topic lines --from 1").findValuesAsText("key"))
+                .containsExactly("truck-2", "");
+        assertThat(runCommand("consume --topic lines --follow --max-records 1")
+                        .requireSuccess()
+                        .stdout())
+                .isEqualTo("Gdańsk\n");
+        assertThat(runCommand("consume --topic lines --from 4")
+                        .requireExitCode(1)
+                        .stderr())
+                .contains("ends at 3");
         assertThat(runCommand("status --topic lines").requireSuccess().stdout()).contains("[0, 3)");
     }
 
@@ -78,36 +100,57 @@ class ClientCommandsTest {
         Instant firstTime = Instant.parse("2026-05-01T08:00:00Z");
         try (var producer = clients.createProducer(Map.of())) {
             for (int minute = 0; minute < 3; minute++) {
-                producer.send(new ProducerRecord<>("times", 0, firstTime.plusSeconds(60L * minute).toEpochMilli(), "key", "minute " + minute)).get();
+                producer.send(new ProducerRecord<>(
+                                "times",
+                                0,
+                                firstTime.plusSeconds(60L * minute).toEpochMilli(),
+                                "key",
+                                "minute " + minute))
+                        .get();
             }
         }
-        assertThat(runCommand("consume --topic times --from 2026-05-01T10:00:30+02:00").requireSuccess().stdout()).isEqualTo("minute 1\nminute 2\n");
-        assertThat(runCommand("consume --topic times --from 2026-05-02T00:00:00Z").requireSuccess().stdout()).isEmpty();
+        assertThat(runCommand("consume --topic times --from 2026-05-01T10:00:30+02:00")
+                        .requireSuccess()
+                        .stdout())
+                .isEqualTo("minute 1\nminute 2\n");
+        assertThat(runCommand("consume --topic times --from 2026-05-02T00:00:00Z")
+                        .requireSuccess()
+                        .stdout())
+                .isEmpty();
     }
 
     @Test
     void reportsLineThatCannotBeProduced() throws Exception {
         clients.createTieredTopic("partial", 1);
-        assertThat(CLUSTER.runCommandWithInput("a:1\nb\nc:3\n", "produce", "--topic=partial", "--key-separator=:").requireExitCode(1).stderr())
+        assertThat(CLUSTER.runCommandWithInput("a:1\nb\nc:3\n", "produce", "--topic=partial", "--key-separator=:")
+                        .requireExitCode(1)
+                        .stderr())
                 .contains("Line 2", "1 records were acknowledged");
         assertThat(clients.readValues(new TopicPartition("partial", 0))).containsExactly("1");
-        assertThat(runCommand("produce --topic missing").requireExitCode(1).stderr()).contains("missing does not exist");
-        assertThat(runCommand("flush --topic missing").requireExitCode(1).stderr()).contains("missing does not exist");
+        assertThat(runCommand("produce --topic missing").requireExitCode(1).stderr())
+                .contains("missing does not exist");
+        assertThat(runCommand("flush --topic missing").requireExitCode(1).stderr())
+                .contains("missing does not exist");
     }
 
     @Test
     void reportsStoppedBrokerAndFailingStoreUntilTheyRecover() throws Exception {
         clients.createTieredTopic("health", 1);
         TopicPartition partition = new TopicPartition("health", 0);
-        Conditions.waitUntil("status is healthy", () -> runForJson("status").get("healthy").asBoolean());
+        Conditions.waitUntil(
+                "status is healthy", () -> runForJson("status").get("healthy").asBoolean());
         CLUSTER.killNodes(NodeName.nameBroker(1));
         CLUSTER.getStoreFaults().setRules(FaultRule.injectFault(Fault.ACCESS_DENIED));
         try {
             clients.produceValues(partition, List.of("value"));
-            assertThat(runCommand("flush --topic health --timeout-seconds 2").requireExitCode(1).stderr()).contains("health-0");
+            assertThat(runCommand("flush --topic health --timeout-seconds 2")
+                            .requireExitCode(1)
+                            .stderr())
+                    .contains("health-0");
             Conditions.waitUntil("status reports every problem", () -> {
                 String text = runCommand("status").requireSuccess().stdout();
-                return Stream.of("Broker 1 is down", "under-replicated", "AccessDenied").allMatch(text::contains);
+                return Stream.of("Broker 1 is down", "under-replicated", "AccessDenied")
+                        .allMatch(text::contains);
             });
         } finally {
             CLUSTER.getStoreFaults().setRules();
@@ -115,14 +158,22 @@ class ClientCommandsTest {
         }
         runCommand("flush").requireSuccess();
         assertThat(clients.describePartition(partition).remoteEndOffset()).isEqualTo(1);
-        Conditions.waitUntil("status is healthy again", () -> runForJson("status").get("healthy").asBoolean());
+        Conditions.waitUntil(
+                "status is healthy again",
+                () -> runForJson("status").get("healthy").asBoolean());
     }
 
-@Test
-void skipsFrozenBootstrapBroker() throws Exception {
-CLUSTER.pauseNodes(NodeName.nameBroker(1));
-try { assertThat(runCommand("status").requireSuccess().stdout()).containsPattern("Broker 1 (is down|does not answer)"); }
-finally { CLUSTER.resumeNodes(NodeName.nameBroker(1)); CLUSTER.startNodes(); } }
+    @Test
+    void skipsFrozenBootstrapBroker() throws Exception {
+        CLUSTER.pauseNodes(NodeName.nameBroker(1));
+        try {
+            assertThat(runCommand("status").requireSuccess().stdout())
+                    .containsPattern("Broker 1 (is down|does not answer)");
+        } finally {
+            CLUSTER.resumeNodes(NodeName.nameBroker(1));
+            CLUSTER.startNodes();
+        }
+    }
 
     private static CommandResult runCommand(String commandLine) throws Exception {
         return CLUSTER.runCommand(commandLine.split(" "));

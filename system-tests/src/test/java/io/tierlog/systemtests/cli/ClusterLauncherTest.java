@@ -1,15 +1,18 @@
 package io.tierlog.systemtests.cli;
 
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
+import static org.assertj.core.api.Assertions.assertThat;
 
-
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.cli.cluster.PortRange;
 import io.tierlog.cli.node.JvmOptions;
 import io.tierlog.localstore.EmbeddedStore;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.systemtests.harness.CommandResult;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,24 +21,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.systemtests.harness.TestClients;
-import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.systemtests.harness.Programs;
-import io.tierlog.systemtests.harness.CommandResult;
-import io.tierlog.systemtests.harness.ServiceProcess;
-import io.tierlog.systemtests.harness.MinioServer;
-import io.tierlog.benchmark.load.LoadConfig;
-import io.tierlog.benchmark.load.LoadGenerator;
-import io.tierlog.benchmark.load.Workload;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.JsonNode;
 /** The commands {@code cluster start} and {@code cluster stop}, run as a user runs them. */
 class ClusterLauncherTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
@@ -46,15 +36,23 @@ class ClusterLauncherTest {
 
     @Test
     void startsNodesWithSavedSettingsAndFlushesOnFullStop() throws Exception {
-        JsonNode started = createCluster("--set", "local.capacity.bytes=1000000000", "--json").requireSuccess().parseJson();
+        JsonNode started = createCluster("--set", "local.capacity.bytes=1000000000", "--json")
+                .requireSuccess()
+                .parseJson();
         int basePort = cluster.getBasePort();
-        assertThat(started.get("bootstrapServers").asText()).isEqualTo("127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d", basePort, basePort + 1, basePort + 2);
+        assertThat(started.get("bootstrapServers").asText())
+                .isEqualTo("127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d", basePort, basePort + 1, basePort + 2);
         for (String name : List.of("broker-1", "broker-3", "controller-1", "controller-3")) {
             Path nodePath = cluster.getDirectory().getPath().resolve(name);
             assertThat(nodePath.resolve("node.properties")).content().contains("local.capacity.bytes=1000000000\n");
             assertThat(nodePath.resolve("node.log")).isRegularFile();
             assertThat(nodePath.resolve("data")).isNotEmptyDirectory();
-            assertThat(ProcessHandle.of(readPid(name)).orElseThrow().info().command().orElseThrow()).endsWith("/java");
+            assertThat(ProcessHandle.of(readPid(name))
+                            .orElseThrow()
+                            .info()
+                            .command()
+                            .orElseThrow())
+                    .endsWith("/java");
         }
         TestClients clients = cluster.getClients();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
@@ -66,14 +64,25 @@ class ClusterLauncherTest {
         runClusterCommand("start").requireSuccess();
         assertThat(PortRange.isPortListening(basePort + 1)).isTrue();
         assertThat(readPid("broker-1")).isEqualTo(firstBrokerPid);
-        assertThat(runClusterCommand("start", "--controllers", "5").requireExitCode(2).stderr()).contains("created with 3");
+        assertThat(runClusterCommand("start", "--controllers", "5")
+                        .requireExitCode(2)
+                        .stderr())
+                .contains("created with 3");
 
-        assertThat(runClusterCommand("stop", "--json").requireSuccess().parseJson().get("flushed").asBoolean()).isTrue();
+        assertThat(runClusterCommand("stop", "--json")
+                        .requireSuccess()
+                        .parseJson()
+                        .get("flushed")
+                        .asBoolean())
+                .isTrue();
         assertNoNodeRuns();
         assertThat(runClusterCommand("stop").requireSuccess().stdout()).contains("Already stopped");
         runClusterCommand("start").requireSuccess();
         assertThat(clients.describePartition(PARTITION).remoteEndOffset()).isEqualTo(VALUES.size());
-        assertThat(cluster.listObjects("data/")).isNotEmpty().allSatisfy(object -> assertThat(cluster.getObjectFile(object.key())).hasSize(object.sizeBytes()));
+        assertThat(cluster.listObjects("data/"))
+                .isNotEmpty()
+                .allSatisfy(object ->
+                        assertThat(cluster.getObjectFile(object.key())).hasSize(object.sizeBytes()));
         assertThat(clients.readValues(PARTITION)).isEqualTo(VALUES);
         assertThat(clients.produceValues(PARTITION, List.of("fourth"))).containsExactly(3L);
     }
@@ -99,7 +108,8 @@ class ClusterLauncherTest {
         cluster.eraseNodes(NodeName.nameController(1));
 
         assertThat(runClusterCommand("start").requireExitCode(1).stderr()).contains("tierlog restore");
-        assertThat(cluster.getDirectory().getNode(NodeName.nameController(1)).getDataDirectory()).doesNotExist();
+        assertThat(cluster.getDirectory().getNode(NodeName.nameController(1)).getDataDirectory())
+                .doesNotExist();
         assertNoNodeRuns();
     }
 
@@ -110,7 +120,10 @@ class ClusterLauncherTest {
         clients.produceValues(PARTITION, VALUES);
         cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
 
-        assertThat(runClusterCommand("stop", "--flush-timeout-seconds", "2").requireSuccess().stderr()).contains("Could not flush", "events-0");
+        assertThat(runClusterCommand("stop", "--flush-timeout-seconds", "2")
+                        .requireSuccess()
+                        .stderr())
+                .contains("Could not flush", "events-0");
         assertNoNodeRuns();
         runClusterCommand("start").requireSuccess();
         assertThat(clients.readValues(PARTITION)).isEqualTo(VALUES);
@@ -121,7 +134,8 @@ class ClusterLauncherTest {
     void pinsBrokerOnLaterStartsToo() throws Exception {
         String ownCpus = readAllowedCpus(ProcessHandle.current().pid());
         String firstCpu = ownCpus.split("[-,]")[0];
-        createCluster("--brokers", "1", "--controllers", "1", "--broker-cpus", firstCpu).requireSuccess();
+        createCluster("--brokers", "1", "--controllers", "1", "--broker-cpus", firstCpu)
+                .requireSuccess();
         runClusterCommand("stop", "--node", "broker-1").requireSuccess();
         runClusterCommand("start", "--node", "broker-1").requireSuccess();
 
@@ -131,10 +145,15 @@ class ClusterLauncherTest {
 
     @Test
     void showsLogOfNodeThatExitsAndLeavesNoProcess() throws Exception {
-        ProcessBuilder start = Programs.createTierlogProcess("cluster", "start", "--directory=" + cluster.getDirectory().getPath(), "--base-port=" + cluster.getBasePort());
+        ProcessBuilder start = Programs.createTierlogProcess(
+                "cluster",
+                "start",
+                "--directory=" + cluster.getDirectory().getPath(),
+                "--base-port=" + cluster.getBasePort());
         start.environment().put(JvmOptions.EXTRA_OPTIONS_VARIABLE, "-XX:+NoSuchOption");
 
-        assertThat(Programs.runProgram(start, "").requireExitCode(1).stderr()).contains("exited with code 1", "NoSuchOption");
+        assertThat(Programs.runProgram(start, "").requireExitCode(1).stderr())
+                .contains("exited with code 1", "NoSuchOption");
         assertNoNodeRuns();
     }
 
@@ -142,9 +161,13 @@ class ClusterLauncherTest {
     void checksBucketOfExternalStore(@TempDir Path storeDirectory) throws Exception {
         try (EmbeddedStore store = EmbeddedStore.start(storeDirectory, "existing", 0)) {
             String endpoint = "--s3-endpoint=" + store.getEndpoint();
-            assertThat(createCluster(endpoint, "--s3-bucket=missing").requireExitCode(1).stderr()).contains("does not exist", "missing");
+            assertThat(createCluster(endpoint, "--s3-bucket=missing")
+                            .requireExitCode(1)
+                            .stderr())
+                    .contains("does not exist", "missing");
 
-            createCluster(endpoint, "--s3-bucket=existing", "--brokers=1", "--controllers=1").requireSuccess();
+            createCluster(endpoint, "--s3-bucket=existing", "--brokers=1", "--controllers=1")
+                    .requireSuccess();
             cluster.getClients().createTopic(new NewTopic(PARTITION.topic(), 1, (short) 1));
             cluster.getClients().produceValues(PARTITION, VALUES);
             runClusterCommand("stop").requireSuccess();
@@ -154,21 +177,29 @@ class ClusterLauncherTest {
     }
 
     private CommandResult createCluster(String... options) throws Exception {
-        return runClusterCommand("start", Stream.concat(Stream.of("--base-port=" + cluster.getBasePort()), Stream.of(options)).toArray(String[]::new));
+        return runClusterCommand(
+                "start",
+                Stream.concat(Stream.of("--base-port=" + cluster.getBasePort()), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     private CommandResult runClusterCommand(String subcommand, String... options) throws Exception {
-        ProcessBuilder builder = Programs.createTierlogProcess("cluster", subcommand, "--directory=" + cluster.getDirectory().getPath());
+        ProcessBuilder builder = Programs.createTierlogProcess(
+                "cluster", subcommand, "--directory=" + cluster.getDirectory().getPath());
         builder.command().addAll(List.of(options));
         return Programs.runProgram(builder, "");
     }
 
     private long readPid(String nodeName) throws IOException {
-        return Long.parseLong(Files.readString(cluster.getDirectory().getPath().resolve(nodeName).resolve("pid")).strip());
+        return Long.parseLong(Files.readString(
+                        cluster.getDirectory().getPath().resolve(nodeName).resolve("pid"))
+                .strip());
     }
 
     private void assertNoNodeRuns() {
-        assertThat(Programs.findProcesses("-Dtierlog.node=" + cluster.getDirectory().getPath())).isEmpty();
+        assertThat(Programs.findProcesses(
+                        "-Dtierlog.node=" + cluster.getDirectory().getPath()))
+                .isEmpty();
     }
 
     private static String readAllowedCpus(long pid) throws IOException {

@@ -1,5 +1,10 @@
 package io.tierlog.systemtests.clients;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -9,23 +14,10 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.systemtests.harness.TestClients;
-import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.systemtests.harness.Programs;
-import io.tierlog.systemtests.harness.CommandResult;
-import io.tierlog.systemtests.harness.ServiceProcess;
-import io.tierlog.systemtests.harness.MinioServer;
-import io.tierlog.benchmark.load.LoadConfig;
-import io.tierlog.benchmark.load.LoadGenerator;
-import io.tierlog.benchmark.load.Workload;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.JsonNode;
+
 /** kcat and confluent-kafka write with each codec, and both read all records from both tiers. */
 @Tag("external")
 class LibrdkafkaClientsTest {
@@ -50,32 +42,39 @@ class LibrdkafkaClientsTest {
         runConfluentKafka(confluentLines, "produce", CLUSTER.getBootstrapServers(), topic, codec);
 
         assertEachClientReads(topic, kcatLines + confluentLines);
-        assertThat(clients.getOffset(new TopicPartition(topic, 0), OffsetSpec.earliestLocal())).isZero();
-        CLUSTER.runCommand("topic", "alter", "--topic", topic, "--config", "local.retention.ms=1000").requireSuccess();
+        assertThat(clients.getOffset(new TopicPartition(topic, 0), OffsetSpec.earliestLocal()))
+                .isZero();
+        CLUSTER.runCommand("topic", "alter", "--topic", topic, "--config", "local.retention.ms=1000")
+                .requireSuccess();
         clients.flushAndEvict(topic);
         assertEachClientReads(topic, kcatLines + confluentLines);
     }
 
     private static void assertEachClientReads(String topic, String expectedLines) throws Exception {
-        assertThat(runKcat("", topic, "-C", "-e", "-o", "beginning", "-X", "check.crcs=true")).isEqualTo(expectedLines);
-        assertThat(runConfluentKafka("", "consume", CLUSTER.getBootstrapServers(), topic)).isEqualTo(expectedLines);
+        assertThat(runKcat("", topic, "-C", "-e", "-o", "beginning", "-X", "check.crcs=true"))
+                .isEqualTo(expectedLines);
+        assertThat(runConfluentKafka("", "consume", CLUSTER.getBootstrapServers(), topic))
+                .isEqualTo(expectedLines);
     }
 
     private static String runKcat(String stdin, String topic, String... arguments) throws Exception {
-        ProcessBuilder builder = new ProcessBuilder(Programs.findProgram("kcat"), "-b", CLUSTER.getBootstrapServers(), "-t", topic, "-p", "0", "-K", ":");
+        ProcessBuilder builder = new ProcessBuilder(
+                Programs.findProgram("kcat"), "-b", CLUSTER.getBootstrapServers(), "-t", topic, "-p", "0", "-K", ":");
         builder.command().addAll(List.of(arguments));
         return Programs.runProgram(builder, stdin).requireSuccess().stdout();
     }
 
     private static String runConfluentKafka(String stdin, String... arguments) throws Exception {
-        ProcessBuilder builder = new ProcessBuilder(Programs.findProgram("python"), "src/test/resources/clients/confluent_client.py");
+        ProcessBuilder builder =
+                new ProcessBuilder(Programs.findProgram("python"), "src/test/resources/clients/confluent_client.py");
         builder.command().addAll(List.of(arguments));
         return Programs.runProgram(builder, stdin).requireSuccess().stdout();
     }
 
     private static String createLines(String producerName) {
         return IntStream.range(0, 2000)
-                .mapToObj(index -> "truck-" + index % 50 + ":" + (producerName + " event " + index + ";").repeat(5) + "\n")
+                .mapToObj(index ->
+                        "truck-" + index % 50 + ":" + (producerName + " event " + index + ";").repeat(5) + "\n")
                 .collect(Collectors.joining());
     }
 }

@@ -84,10 +84,13 @@ public final class Programs {
     }
 
     /** Returns the processes whose command line contains {@code text}. */
-public static List<ProcessHandle> findProcesses(String text) {
-return ProcessHandle.allProcesses().filter(process -> process.info().commandLine().orElse("").contains(text)).toList(); }
+    public static List<ProcessHandle> findProcesses(String text) {
+        return ProcessHandle.allProcesses()
+                .filter(process -> process.info().commandLine().orElse("").contains(text))
+                .toList();
+    }
 
-private static String readText(Path file) throws IOException {
+    private static String readText(Path file) throws IOException {
         return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
     }
 }
