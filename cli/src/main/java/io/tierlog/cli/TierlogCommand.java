@@ -11,6 +11,7 @@ import io.tierlog.cli.node.ServerCommand;
 import io.tierlog.cli.node.StoreCommand;
 import io.tierlog.cli.operator.ControllerCommand;
 import io.tierlog.cli.operator.FlushCommand;
+import io.tierlog.cli.operator.PartitionCommand;
 import io.tierlog.cli.operator.StatusCommand;
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.FailureMessages;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             ServerCommand.class,
             StatusCommand.class,
             FlushCommand.class,
+            PartitionCommand.class,
             TopicCommand.class,
             GroupCommand.class,
             ProduceCommand.class,

@@ -56,7 +56,7 @@ final class RequestDispatcher implements RequestProcessor {
         if (!header.isApiVersionSupported()) {
             return refuseVersion(connection, header);
         }
-        AbstractRequest request = AbstractRequest.parseRequest(apiKey, version, new ByteBufferAccessor(buffer)).request;
+        AbstractRequest request = AbstractRequest.parseRequest(apiKey, version, new RequestReader(buffer)).request;
         return new FutureExchange(
                 connection,
                 services.getEventLoop(),
@@ -90,5 +90,21 @@ final class RequestDispatcher implements RequestProcessor {
 
     private static Consumer<ResponseWriter> createBody(ApiMessage response, short version) {
         return writer -> writer.writeMessage(response, version);
+    }
+
+    /** Refuses a string that a response could not repeat, because decoding expanded its invalid bytes. */
+    private static final class RequestReader extends ByteBufferAccessor {
+        RequestReader(ByteBuffer buffer) {
+            super(buffer);
+        }
+
+        @Override
+        public String readString(int length) {
+            String value = super.readString(length);
+            if (ByteBufUtil.utf8Bytes(value) > Short.MAX_VALUE) {
+                throw new InvalidRequestException("A string with length=%d is not valid UTF-8".formatted(length));
+            }
+            return value;
+        }
     }
 }

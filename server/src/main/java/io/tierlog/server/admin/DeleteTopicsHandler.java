@@ -46,7 +46,6 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
                         duplicates.requireUnique(requestTopic);
                         Topic topic = resolveTopic(image, requestTopic);
                         result.setName(topic.name()).setTopicId(ImageQueries.convertToKafkaId(topic.topicId()));
-                        ImageQueries.requireUserTopic(topic.name(), "delete");
                         return services.callController(new ControllerRequest.DeleteTopic(topic.topicId()));
                     },
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
@@ -61,8 +60,11 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
         if (hasTopicId == (topic.name() != null)) {
             throw new RequestException(Errors.INVALID_REQUEST, "Specify either the topic's name or its id");
         }
-        return hasTopicId
+        String name = hasTopicId
                 ? ImageQueries.requireTopic(image, ImageQueries.convertFromKafkaId(topic.topicId()))
-                : ImageQueries.requireTopic(image, topic.name());
+                        .name()
+                : topic.name();
+        ImageQueries.requireUserTopic(name, "delete");
+        return ImageQueries.requireTopic(image, name);
     }
 }

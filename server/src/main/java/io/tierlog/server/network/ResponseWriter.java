@@ -64,7 +64,10 @@ public final class ResponseWriter implements Writable {
 
     @Override
     public void writeRecords(BaseRecords records) {
-        ByteBuf buffer = ((BufferRecords) records).buffer();
+        if (!(records instanceof BufferRecords(ByteBuf buffer))) {
+            Writable.super.writeRecords(records);
+            return;
+        }
         if (buffer.readableBytes() < MIN_ZERO_COPY_BYTES) {
             fields.writeBytes(buffer, buffer.readerIndex(), buffer.readableBytes());
             buffer.release();

@@ -5,6 +5,7 @@ import io.tierlog.broker.LogService;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.LeaderHint;
@@ -43,11 +44,11 @@ final class PartitionAppend implements LogService.AppendCallback {
     /** Finds the partition, or throws {@link RequestException}. */
     PartitionId resolvePartition(MetadataImage image) {
         UUID topicId = topic.topicId();
-        Topic target = topicId != null
-                ? ImageQueries.requireTopic(image, topicId)
-                : ImageQueries.requireTopic(image, Objects.requireNonNull(topic.name()));
-        ImageQueries.requireUserTopic(target.name(), "write to");
-        partitionId = ImageQueries.requirePartition(target, index);
+        Topic topicById = topicId == null ? null : ImageQueries.requireTopic(image, topicId);
+        String name = topicById == null ? Objects.requireNonNull(topic.name()) : topicById.name();
+        ImageQueries.requireUserTopic(name, "write to");
+        partitionId = ImageQueries.requirePartition(
+                topicById == null ? ImageQueries.requireTopic(image, name) : topicById, index);
         return partitionId;
     }
 
@@ -77,7 +78,13 @@ final class PartitionAppend implements LogService.AppendCallback {
     @Override
     public void onFailed(RequestException failure) {
         this.failure = failure;
-        Objects.requireNonNull(exchange).finishAppend(0);
+        ProduceExchange owner = Objects.requireNonNull(exchange);
+        // After UNKNOWN_PRODUCER_ID, a Java producer starts a new epoch only if it is told the log start offset.
+        if (partitionId != null) {
+            Partition partition = owner.getImage().getPartition(partitionId);
+            logStartOffset = partition == null ? -1 : partition.remoteLog().logStartOffset();
+        }
+        owner.finishAppend(0);
     }
 
     @Nullable

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.server.api.ShardServices;
 import io.tierlog.server.api.UnsupportedFeatures;
 import io.tierlog.server.network.ClientConnection;
@@ -76,6 +77,10 @@ public final class ProduceExchange extends Exchange {
         if (throttleTimeMs > 0) {
             getConnection().throttleRequests(throttleTimeMs);
         }
+    }
+
+    MetadataImage getImage() {
+        return services.getImage();
     }
 
     void finishAppend(int appendThrottleTimeMs) {
