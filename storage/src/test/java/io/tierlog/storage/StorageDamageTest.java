@@ -70,6 +70,16 @@ class StorageDamageTest {
         assertThat(fixture.log.getEndOffset()).isEqualTo(isMissing ? 8 : 10);
     }
 
+    @Test
+    void reportsACorruptFrameWhoseSuccessorsWereInAShortFile() throws IOException {
+        fixture.appendSynced(12, 100);
+        List<Path> paths = fixture.findFiles("wal", ".wal");
+        fixture.disk.corruptFile(paths.getFirst(), 7L * Disk.BLOCK_SIZE);
+        fixture.disk.truncateFile(paths.getLast(), 100);
+        fixture.restartNode();
+        assertThat(fixture.storage.isDamaged()).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"checkpoint", "storage.metadata"})
     void movesSegmentsAsideWhenTheirDescriptionIsCorrupt(String fileName) throws IOException {

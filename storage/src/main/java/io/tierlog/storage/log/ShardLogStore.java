@@ -143,7 +143,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
             refusalCount.increment();
         }
         refusedBytes = Math.max(refusedBytes, sizeBytes);
-        flusher.flushBelow(wal.getEndPosition());
+        flushIfRingIsFull();
         return false;
     }
 
@@ -266,7 +266,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
             return;
         }
         if (!hasSpace(Math.max(0, refusedBytes))) {
-            flusher.flushBelow(wal.getEndPosition());
+            flushIfRingIsFull();
             return;
         }
         refusedBytes = -1;
@@ -275,11 +275,22 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         waiters.forEach(Runnable::run);
     }
 
-    /** The reserve leaves room for the markers and other changes that a caller makes between its check and its append. */
     private boolean hasSpace(int sizeBytes) {
-        return wal.hasSpaceForBatches(sizeBytes, ring.getCapacityBytes() / 8)
+        return hasRingSpace(sizeBytes)
                 && wal.getEndPosition() - checkpointer.getDurablePosition()
                         < context.config().getMaxWalBytes();
+    }
+
+    /** The reserve leaves room for the markers and other changes that a caller makes between its check and its append. */
+    private boolean hasRingSpace(int sizeBytes) {
+        return wal.hasSpaceForBatches(sizeBytes, ring.getCapacityBytes() / 8);
+    }
+
+    /** While appends wait only for a checkpoint, small early writes would just slow its syncs. */
+    private void flushIfRingIsFull() {
+        if (!hasRingSpace(Math.max(0, refusedBytes))) {
+            flusher.flushBelow(wal.getEndPosition());
+        }
     }
 
     private void scheduleBackgroundWork() {

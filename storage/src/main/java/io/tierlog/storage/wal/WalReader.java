@@ -178,11 +178,15 @@ public final class WalReader {
                 // The previous process may have died within a write; what is replayed counts as durable.
                 syncFile(file);
                 syncedFileEnd = files.getFileEnd(loadedPosition);
-                if (file.getSize() != files.getFileBytes()) {
-                    damage = "the file at position=%d has sizeBytes=%d".formatted(loadedPosition, file.getSize());
-                }
+                checkFileSize(file, loadedPosition);
             }
             return file.read(destination, loadedPosition % files.getFileBytes());
+        }
+    }
+
+    private void checkFileSize(DiskFile file, long position) throws IOException {
+        if (file.getSize() != files.getFileBytes()) {
+            damage = "the file at position=%d has sizeBytes=%d".formatted(position, file.getSize());
         }
     }
 
@@ -200,6 +204,7 @@ public final class WalReader {
         for (long position = framePosition + Disk.BLOCK_SIZE; position < endPosition; ) {
             long fileEndPosition = Math.min(files.getFileEnd(position), endPosition);
             try (DiskFile file = files.openForReading(position)) {
+                checkFileSize(file, position);
                 checkNoFrame(file, position, fileEndPosition);
             } catch (NoSuchFileException _) {
                 // Spare files need not exist.

@@ -1,0 +1,31 @@
+# Producer state without snapshot files
+
+## Problem
+
+A truncation must roll producer state back, a rebuilt replica needs the state at its start offset, and an uploaded object
+carries the state at its end offset.
+
+## Options
+
+1. Store a snapshot with each closed segment. The snapshot at the log's start offset belongs to a segment that has been
+   deleted, so it needs a file of its own, and no other replica's batches can repair it. Every segment roll also writes all
+   producers of the partition.
+2. Keep, per producer, every uncommitted batch and the last five committed ones, and derive a snapshot at any offset by
+   leaving out the batches at or above it.
+
+Option 2 was built; option 1 was not, so there are no numbers to compare.
+
+## Why a derived snapshot is enough
+
+It lacks only batches that five committed batches of the same producer follow. A client has at most five in flight, so it
+cannot retry those. A follower does not check sequences, and after appending the log from the snapshot's offset on it has
+exactly the leader's state; `ProducerTableTest` checks this at every offset. If the later batches are lost for good, the
+producer's next sequence is a gap under either option.
+
+The cost: two snapshots of one offset may differ in their bytes, so nothing may compare them.
+
+## Limits
+
+A partition keeps 250,000 producers; above that, the longest idle one expires early. Expiry is not logged in the WAL: a
+restart may bring a producer back, and producers of replayed batches count as active at the first known cluster time. Both
+only delay expiry. Checkpoints and snapshots are encoded on the event loop, in time proportional to the number of producers.
