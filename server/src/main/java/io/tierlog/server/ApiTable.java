@@ -1,6 +1,7 @@
 package io.tierlog.server;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.server.admin.AlterConfigsHandler;
 import io.tierlog.server.admin.AlterPartitionReassignmentsHandler;
 import io.tierlog.server.admin.CreatePartitionsHandler;
@@ -21,6 +22,11 @@ import io.tierlog.server.cluster.MetadataHandler;
 import io.tierlog.server.fetch.FetchHandler;
 import io.tierlog.server.fetch.ListOffsetsHandler;
 import io.tierlog.server.fetch.OffsetForLeaderEpochHandler;
+import io.tierlog.server.group.CoordinatorLocator;
+import io.tierlog.server.group.GroupAccess;
+import io.tierlog.server.group.GroupAdminHandlers;
+import io.tierlog.server.group.MembershipHandlers;
+import io.tierlog.server.group.OffsetHandlers;
 import io.tierlog.server.produce.InitProducerIdHandler;
 import io.tierlog.server.produce.ProduceExchange;
 import java.util.ArrayList;
@@ -38,16 +44,13 @@ final class ApiTable {
     private final Map<ApiKeys, ApiHandler<AbstractRequest>> handlers = new EnumMap<>(ApiKeys.class);
     private final ApiVersionsHandler apiVersionsHandler;
 
-    ApiTable(ShardServices services) {
+    ApiTable(ShardServices services, GroupCoordinator coordinator) {
         apiVersionsHandler = new ApiVersionsHandler(services, this::listVersions);
         registerHandler(ApiKeys.API_VERSIONS, apiVersionsHandler);
         registerHandler(ApiKeys.METADATA, new MetadataHandler(services));
         registerHandler(ApiKeys.DESCRIBE_CLUSTER, new DescribeClusterHandler(services));
         registerHandler(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, new DescribeTopicPartitionsHandler(services));
-        registerHandler(
-                ApiKeys.FIND_COORDINATOR,
-                new FindCoordinatorHandler(_ -> CompletableFuture.failedFuture(new RequestException(
-                        Errors.COORDINATOR_NOT_AVAILABLE, "This broker has no group coordinator"))));
+        registerGroupHandlers(services, new GroupAccess(coordinator));
 
         InitProducerIdHandler producerIds = new InitProducerIdHandler(services);
         services.getEventLoop().execute(producerIds::allocateSpareBlock);
@@ -82,6 +85,28 @@ final class ApiTable {
 
     ApiVersionsHandler getApiVersionsHandler() {
         return apiVersionsHandler;
+    }
+
+    private void registerGroupHandlers(ShardServices services, GroupAccess access) {
+        registerHandler(ApiKeys.FIND_COORDINATOR, new FindCoordinatorHandler(new CoordinatorLocator(services)));
+
+        MembershipHandlers membership = new MembershipHandlers(access);
+        registerHandler(ApiKeys.JOIN_GROUP, membership::joinGroup);
+        registerHandler(ApiKeys.SYNC_GROUP, membership::syncGroup);
+        registerHandler(ApiKeys.HEARTBEAT, membership::handleHeartbeat);
+        registerHandler(ApiKeys.LEAVE_GROUP, membership::leaveGroup);
+        registerHandler(ApiKeys.CONSUMER_GROUP_HEARTBEAT, membership::handleConsumerHeartbeat);
+
+        OffsetHandlers offsets = new OffsetHandlers(services, access);
+        registerHandler(ApiKeys.OFFSET_COMMIT, offsets::commitOffsets);
+        registerHandler(ApiKeys.OFFSET_FETCH, offsets::fetchOffsets);
+        registerHandler(ApiKeys.OFFSET_DELETE, offsets::deleteOffsets);
+
+        GroupAdminHandlers administration = new GroupAdminHandlers(access);
+        registerHandler(ApiKeys.LIST_GROUPS, administration::listGroups);
+        registerHandler(ApiKeys.DESCRIBE_GROUPS, administration::describeGroups);
+        registerHandler(ApiKeys.CONSUMER_GROUP_DESCRIBE, administration::describeConsumerGroups);
+        registerHandler(ApiKeys.DELETE_GROUPS, administration::deleteGroups);
     }
 
     @SuppressWarnings("unchecked") // The parser returns the request class of the API key.

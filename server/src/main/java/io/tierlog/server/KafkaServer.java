@@ -1,6 +1,9 @@
 package io.tierlog.server;
 
 import io.tierlog.broker.LogService;
+import io.tierlog.broker.group.LogServiceShard;
+import io.tierlog.coordinator.CoordinatorConfig;
+import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.server.api.BrokerServices;
 import io.tierlog.server.api.ShardServices;
 import io.tierlog.server.network.KafkaListener;
@@ -15,9 +18,15 @@ public final class KafkaServer {
     /** Starts listening on the configured address; {@code logServices} is in shard order. */
     public static KafkaListener startListener(
             BrokerServices broker, List<LogService> logServices, ListenerConfig config) throws IOException {
+        GroupCoordinator coordinator = LogServiceShard.startCoordinator(
+                broker.environment(),
+                CoordinatorConfig.createDefault(),
+                broker.config().nodeId(),
+                logServices);
         List<KafkaListener.Shard> shards = logServices.stream()
                 .map(logService -> new KafkaListener.Shard(
-                        logService.getEventLoop(), new RequestDispatcher(new ShardServices(broker, logService))))
+                        logService.getEventLoop(),
+                        new RequestDispatcher(new ShardServices(broker, logService), coordinator)))
                 .toList();
         return KafkaListener.start(broker.environment(), config, broker.config().listenAddress(), shards);
     }

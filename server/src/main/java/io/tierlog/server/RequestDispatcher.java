@@ -2,6 +2,7 @@ package io.tierlog.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.FutureExchange;
 import io.tierlog.server.api.RequestContext;
@@ -30,9 +31,9 @@ final class RequestDispatcher implements RequestProcessor {
     private final ApiTable apiTable;
     private final OperatorHandler operatorHandler;
 
-    RequestDispatcher(ShardServices services) {
+    RequestDispatcher(ShardServices services, GroupCoordinator coordinator) {
         this.services = services;
-        this.apiTable = new ApiTable(services);
+        this.apiTable = new ApiTable(services, coordinator);
         this.operatorHandler = new OperatorHandler(services);
     }
 

@@ -4,9 +4,12 @@ import java.util.Arrays;
 import org.apache.kafka.common.acl.AclOperation;
 
 /** The bit sets of the operations that a client may perform, as descriptions report them on request. */
-final class AuthorizedOperations {
+public final class AuthorizedOperations {
     /** The value for a client that did not ask. */
-    static final int OMITTED = Integer.MIN_VALUE;
+    public static final int OMITTED = Integer.MIN_VALUE;
+
+    public static final int GROUP_OPERATIONS =
+            encodeOperations(AclOperation.READ, AclOperation.DELETE, AclOperation.DESCRIBE);
 
     static final int TOPIC_OPERATIONS = encodeOperations(
             AclOperation.READ,

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.group;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,28 @@
+package io.tierlog.coordinator;
+
+import io.tierlog.coordinator.log.Checkpointer;
+import io.tierlog.coordinator.membership.GroupConfig;
+import java.time.Duration;
+
+/**
+ * The settings of a broker's group coordinator.
+ *
+ * @param maxFragmentBytes the largest payload of one batch; below the offsets topic's {@code max.message.bytes}
+ * @param maxPendingRequestCount the requests that may await a response from one partition; further ones must retry
+ */
+public record CoordinatorConfig(
+        GroupConfig groups, Checkpointer.Policy checkpoints, int maxFragmentBytes, int maxPendingRequestCount) {
+    public static CoordinatorConfig createDefault() {
+        return new CoordinatorConfig(
+                GroupConfig.createDefault(),
+                new Checkpointer.Policy(4 << 20, Duration.ofHours(1), 2_000),
+                512 << 10,
+                100_000);
+    }
+
+    /** Returns settings with which a short simulation has fragmented entries and checkpoints of several entries. */
+    public static CoordinatorConfig createTiny() {
+        return new CoordinatorConfig(
+                GroupConfig.createDefault(), new Checkpointer.Policy(4 << 10, Duration.ofMinutes(1), 4), 256, 1_000);
+    }
+}

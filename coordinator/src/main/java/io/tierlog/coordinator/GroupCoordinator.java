@@ -1,0 +1,184 @@
+package io.tierlog.coordinator;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.coordinator.membership.RequestOrigin;
+import io.tierlog.coordinator.state.AdminRequests;
+import io.tierlog.coordinator.state.MembershipRequests;
+import io.tierlog.coordinator.state.OffsetRequests;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consumer groups of one broker. Thread-safe: each request runs on the shard that owns the group's partition of the
+ * offsets topic. The futures complete on that shard, and fail with {@link RequestException}.
+ */
+public final class GroupCoordinator {
+    private final int brokerId;
+    private final List<ShardCoordinator> shardCoordinators = new ArrayList<>();
+
+    /** The offsets topic in the image of some shard. Its id and its partition count never change. */
+    private volatile @Nullable Topic offsetsTopic;
+
+    private GroupCoordinator(int brokerId) {
+        this.brokerId = brokerId;
+    }
+
+    /** Starts coordinating; {@code shards} is in shard order. The coordinator stops with their event loops. */
+    public static GroupCoordinator start(
+            NodeEnvironment environment,
+            CoordinatorConfig config,
+            int brokerId,
+            List<? extends CoordinatorShard> shards) {
+        GroupCoordinator coordinator = new GroupCoordinator(brokerId);
+        CoordinatorServices services = new CoordinatorServices(environment, config, brokerId);
+        for (CoordinatorShard shard : shards) {
+            int shardIndex = coordinator.shardCoordinators.size();
+            ShardCoordinator shardCoordinator = new ShardCoordinator(
+                    services, shard, partitionId -> partitionId.getShardIndex(shards.size()) == shardIndex);
+            coordinator.shardCoordinators.add(shardCoordinator);
+            Runnable imageListener = () -> coordinator.applyImage(shard.getImage(), shardCoordinator);
+            shard.getEventLoop().execute(() -> {
+                shard.addImageListener(imageListener);
+                imageListener.run();
+            });
+        }
+        return coordinator;
+    }
+
+    public CompletableFuture<JoinGroupResponseData> joinGroup(RequestOrigin origin, JoinGroupRequestData request) {
+        return submitRequest(
+                request.groupId(),
+                GroupOperation.createDeferred(table -> MembershipRequests.joinGroup(table, origin, request)));
+    }
+
+    public CompletableFuture<SyncGroupResponseData> syncGroup(SyncGroupRequestData request) {
+        return submitRequest(
+                request.groupId(),
+                GroupOperation.createDeferred(table -> MembershipRequests.syncGroup(table, request)));
+    }
+
+    public CompletableFuture<HeartbeatResponseData> handleHeartbeat(HeartbeatRequestData request) {
+        return submitRequest(
+                request.groupId(),
+                GroupOperation.createWrite(table -> MembershipRequests.handleHeartbeat(table, request)));
+    }
+
+    /** Removes the members of {@code request}, which has the form of version 3 or later. */
+    public CompletableFuture<LeaveGroupResponseData> leaveGroup(LeaveGroupRequestData request) {
+        return submitRequest(
+                request.groupId(), GroupOperation.createWrite(table -> MembershipRequests.leaveGroup(table, request)));
+    }
+
+    public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
+            RequestOrigin origin, ConsumerGroupHeartbeatRequestData request) {
+        return submitRequest(
+                request.groupId(),
+                GroupOperation.createWrite(
+                        table -> MembershipRequests.handleConsumerHeartbeat(table, origin, request)));
+    }
+
+    public CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request) {
+        return submitRequest(
+                request.groupId(), GroupOperation.createWrite(table -> OffsetRequests.commitOffsets(table, request)));
+    }
+
+    public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchOffsets(
+            OffsetFetchRequestData.OffsetFetchRequestGroup request) {
+        return submitRequest(
+                request.groupId(), GroupOperation.createRead(table -> OffsetRequests.fetchOffsets(table, request)));
+    }
+
+    public CompletableFuture<OffsetDeleteResponseData> deleteOffsets(OffsetDeleteRequestData request) {
+        return submitRequest(
+                request.groupId(), GroupOperation.createWrite(table -> OffsetRequests.deleteOffsets(table, request)));
+    }
+
+    public CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(String groupId) {
+        return submitRequest(groupId, GroupOperation.createRead(table -> AdminRequests.describeGroup(table, groupId)));
+    }
+
+    public CompletableFuture<ConsumerGroupDescribeResponseData.DescribedGroup> describeConsumerGroup(String groupId) {
+        return submitRequest(
+                groupId, GroupOperation.createRead(table -> AdminRequests.describeConsumerGroup(table, groupId)));
+    }
+
+    public CompletableFuture<String> deleteGroup(String groupId) {
+        return submitRequest(groupId, GroupOperation.createWrite(table -> AdminRequests.deleteGroup(table, groupId)));
+    }
+
+    /** Lists the groups of the partitions that this broker leads. It fails with a retriable error rather than omit any. */
+    public CompletableFuture<List<ListedGroup>> listGroups() {
+        Topic topic = offsetsTopic;
+        CompletableFuture<List<ListedGroup>> result = CompletableFuture.completedFuture(List.of());
+        for (int index = 0; topic != null && index < topic.partitions().size(); index++) {
+            int leaderId = topic.partitions().get(index).state().leaderId();
+            // No other broker lists the groups of a partition without a leader either.
+            if (leaderId == brokerId || leaderId == PartitionState.NO_LEADER) {
+                result = result.thenCombine(
+                        submitRequest(
+                                new PartitionId(topic.topicId(), index),
+                                GroupOperation.createRead(AdminRequests::listGroups)),
+                        (first, second) ->
+                                Stream.concat(first.stream(), second.stream()).toList());
+            }
+        }
+        // NOT_COORDINATOR means nothing to a client that asks every broker.
+        return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(new RequestException(
+                Errors.COORDINATOR_LOAD_IN_PROGRESS, "Some groups are unavailable: " + failure.getMessage())));
+    }
+
+    private void applyImage(MetadataImage image, ShardCoordinator shardCoordinator) {
+        Topic topic = image.getTopic(Topic.OFFSETS_TOPIC_NAME);
+        if (topic != null) {
+            offsetsTopic = topic;
+            shardCoordinator.updateCoordinators(topic);
+        }
+    }
+
+    private <T> CompletableFuture<T> submitRequest(String groupId, GroupOperation<T> operation) {
+        Topic topic = offsetsTopic;
+        try {
+            if (topic == null) {
+                throw new RequestException(
+                        Errors.NOT_COORDINATOR, "Topic %s does not exist yet".formatted(Topic.OFFSETS_TOPIC_NAME));
+            }
+            return submitRequest(OffsetsTopic.findPartition(topic, groupId), operation);
+        } catch (RequestException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private <T> CompletableFuture<T> submitRequest(PartitionId partitionId, GroupOperation<T> operation) {
+        return shardCoordinators
+                .get(partitionId.getShardIndex(shardCoordinators.size()))
+                .submitRequest(partitionId, operation);
+    }
+}

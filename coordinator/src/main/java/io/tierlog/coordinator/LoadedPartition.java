@@ -1,0 +1,152 @@
+package io.tierlog.coordinator;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.coordinator.log.Checkpointer;
+import io.tierlog.coordinator.log.LeadershipConfirmer;
+import io.tierlog.coordinator.log.LogChannel;
+import io.tierlog.coordinator.log.LogLoader;
+import io.tierlog.coordinator.log.LogWriter;
+import io.tierlog.coordinator.log.OffsetsLog;
+import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.GroupContext;
+import io.tierlog.coordinator.state.GroupTable;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups of one partition from one load until the first failure. The state in memory runs ahead of the log, so no
+ * response, not even a refusal, leaves before everything that it may reflect is committed. Owned by the shard.
+ */
+final class LoadedPartition {
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMinutes(1);
+
+    private final CoordinatorServices services;
+    private final EventLoop loop;
+    private final LogChannel channel;
+    private final LogWriter writer;
+    private final LeadershipConfirmer confirmer;
+    private final GroupContext context;
+    private final GroupTable table;
+    private final Deadline maintenance;
+    private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
+    private long nextRequestId;
+
+    /** Null until the load has completed. */
+    private @Nullable Checkpointer checkpointer;
+
+    LoadedPartition(
+            CoordinatorServices services,
+            CoordinatorShard shard,
+            OffsetsLog.Leadership leadership,
+            Consumer<Throwable> failureHandler) {
+        this.services = services;
+        this.loop = shard.getEventLoop();
+        this.channel = new LogChannel(shard, leadership, loop, shard::getImage, failureHandler);
+        this.writer = new LogWriter(
+                channel, services.environment().clock(), services.config().maxFragmentBytes(), this::onEntryCommitted);
+        this.confirmer = new LeadershipConfirmer(channel);
+        this.context = new GroupContext(
+                services.environment(), loop, services.config().groups(), shard::getImage, writer::writeRecord);
+        this.table = new GroupTable(context);
+        this.maintenance = context.createDeadline(this::runMaintenance);
+    }
+
+    /**
+     * Loads the groups and then runs {@code onLoaded}.
+     *
+     * @param followsUnknownAppend whether an append of this leader epoch may still be above the high watermark
+     */
+    void loadGroups(boolean followsUnknownAppend, Runnable onLoaded) {
+        LogLoader loader = new LogLoader(channel, table::replayRecord, loadedBytes -> {
+            checkpointer = new Checkpointer(
+                    channel,
+                    writer,
+                    services.environment().clock(),
+                    services.config().checkpoints(),
+                    table,
+                    loadedBytes);
+            table.resumeGroups();
+            maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());
+            onLoaded.run();
+        });
+        if (followsUnknownAppend) {
+            writer.commitEarlierAppends(loader::startLoading);
+        } else {
+            loader.startLoading();
+        }
+    }
+
+    boolean isLoaded() {
+        return checkpointer != null;
+    }
+
+    boolean hasUncommittedRecords() {
+        return writer.hasUncommittedRecords();
+    }
+
+    <T> void executeRequest(GroupOperation<T> operation, CompletableFuture<T> response) {
+        if (pendingResponses.size() >= services.config().maxPendingRequestCount()) {
+            response.completeExceptionally(new RequestException(
+                    Errors.COORDINATOR_LOAD_IN_PROGRESS,
+                    "The coordinator has pendingRequestCount=%d".formatted(pendingResponses.size())));
+            return;
+        }
+        services.requestCount().increment();
+        long requestId = nextRequestId++;
+        pendingResponses.put(requestId, response);
+        channel.runTask(() -> {
+            CompletableFuture<T> result = operation.applyTo(table);
+            Runnable respond = () -> writer.awaitCommit(() -> {
+                pendingResponses.remove(requestId);
+                if (result.isCompletedExceptionally()) {
+                    response.completeExceptionally(result.exceptionNow());
+                } else {
+                    response.complete(result.resultNow());
+                }
+            });
+            if (operation.needsConfirmation()) {
+                confirmer.awaitConfirmation(respond);
+            } else if (result.isDone()) {
+                respond.run();
+            } else {
+                // A separate task, because the event that completes the result may write further records.
+                loop.handleCompletion(result, _ -> channel.runTask(respond), _ -> channel.runTask(respond));
+            }
+        });
+    }
+
+    void onImageChanged() {
+        if (checkpointer != null) {
+            table.removeOffsetsOfDeletedTopics();
+            checkpointer.deleteObsoleteRecords();
+        }
+    }
+
+    /** Discards the state, and fails every pending request with {@code refusal}. */
+    void close(RequestException refusal) {
+        channel.close();
+        context.cancelDeadlines();
+        List<CompletableFuture<?>> responses = List.copyOf(pendingResponses.values());
+        pendingResponses.clear();
+        responses.forEach(response -> response.completeExceptionally(refusal));
+    }
+
+    private void onEntryCommitted() {
+        if (checkpointer != null) {
+            checkpointer.onEntryCommitted();
+        }
+    }
+
+    private void runMaintenance() {
+        maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());
+        table.deleteExpiredGroups();
+        onImageChanged();
+    }
+}

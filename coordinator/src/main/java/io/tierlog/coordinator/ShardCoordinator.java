@@ -1,0 +1,73 @@
+package io.tierlog.coordinator;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.log.OffsetsLog;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.Topic;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Runs a coordinator for each partition of the offsets topic that this broker leads and this shard owns. Owned by the shard. */
+final class ShardCoordinator {
+    private final CoordinatorServices services;
+    private final CoordinatorShard shard;
+    private final Predicate<PartitionId> ownership;
+    private final SortedMap<PartitionId, PartitionCoordinator> coordinators = new TreeMap<>();
+
+    ShardCoordinator(CoordinatorServices services, CoordinatorShard shard, Predicate<PartitionId> ownership) {
+        this.services = services;
+        this.shard = shard;
+        this.ownership = ownership;
+    }
+
+    /** Follows the leadership in the current state of {@code offsetsTopic}. */
+    void updateCoordinators(Topic offsetsTopic) {
+        for (int index = 0; index < offsetsTopic.partitions().size(); index++) {
+            PartitionId partitionId = new PartitionId(offsetsTopic.topicId(), index);
+            if (ownership.test(partitionId)) {
+                updateCoordinator(
+                        partitionId, offsetsTopic.partitions().get(index).state());
+            }
+        }
+    }
+
+    /** Runs {@code operation} on this shard. Thread-safe. */
+    <T> CompletableFuture<T> submitRequest(PartitionId partitionId, GroupOperation<T> operation) {
+        CompletableFuture<T> response = new CompletableFuture<>();
+        shard.getEventLoop().execute(() -> {
+            PartitionCoordinator coordinator = coordinators.get(partitionId);
+            if (coordinator != null) {
+                coordinator.executeRequest(operation, response);
+            } else {
+                response.completeExceptionally(new RequestException(
+                        Errors.NOT_COORDINATOR,
+                        "brokerId=%d is not the writable leader of partition=%s"
+                                .formatted(services.brokerId(), partitionId)));
+            }
+        });
+        return response;
+    }
+
+    private void updateCoordinator(PartitionId partitionId, PartitionState state) {
+        boolean leads = state.leaderId() == services.brokerId() && state.hasWritableLeader();
+        PartitionCoordinator coordinator = coordinators.get(partitionId);
+        if (coordinator != null) {
+            if (leads && coordinator.getLeaderEpoch() == state.leaderEpoch()) {
+                coordinator.onImageChanged();
+                return;
+            }
+            coordinators.remove(partitionId);
+            coordinator.close();
+        }
+        if (leads) {
+            coordinator = new PartitionCoordinator(
+                    services, shard, new OffsetsLog.Leadership(partitionId, state.leaderEpoch()));
+            coordinators.put(partitionId, coordinator);
+            coordinator.startLoading();
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.tierlog.coordinator.classic;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
+import io.tierlog.coordinator.log.GroupRecord.Protocol;
+import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.GroupContext;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** The members of a classic group in join order, their indexes, and the ids that were issued but not yet used. */
+final class ClassicMembers {
+    private static final int RESERVATION_BYTES = 512;
+
+    private final GroupContext context;
+    private final String groupId;
+    private final Map<String, ClassicMember> membersById = new LinkedHashMap<>();
+    private final Map<String, ClassicMember> membersByInstanceId = new HashMap<>();
+    private final Map<String, Integer> supporterCounts = new HashMap<>();
+    private final Map<String, Deadline> reservedIds = new LinkedHashMap<>();
+
+    ClassicMembers(GroupContext context, String groupId) {
+        this.context = context;
+        this.groupId = groupId;
+    }
+
+    Collection<ClassicMember> getAll() {
+        return membersById.values();
+    }
+
+    int getCount() {
+        return membersById.size();
+    }
+
+    @Nullable
+    ClassicMember findMember(String memberId) {
+        return membersById.get(memberId);
+    }
+
+    @Nullable
+    ClassicMember findInstance(@Nullable String instanceId) {
+        return instanceId == null ? null : membersByInstanceId.get(instanceId);
+    }
+
+    /** Returns the member, unless it is unknown or another member has taken over its {@code instanceId}. */
+    ClassicMember requireMember(String memberId, @Nullable String instanceId) {
+        ClassicMember member = instanceId == null ? findMember(memberId) : findInstance(instanceId);
+        if (member == null) {
+            throw new RequestException(
+                    Errors.UNKNOWN_MEMBER_ID, "groupId=%s has no memberId=%s".formatted(groupId, memberId));
+        }
+        if (!member.getMemberId().equals(memberId)) {
+            throw new RequestException(
+                    Errors.FENCED_INSTANCE_ID,
+                    "instanceId=%s belongs to memberId=%s".formatted(instanceId, member.getMemberId()));
+        }
+        return member;
+    }
+
+    ClassicMember addMember(MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
+        ClassicMember member = new ClassicMember(context, identity, expiryHandler);
+        membersById.put(identity.memberId(), member);
+        if (identity.instanceId() != null) {
+            membersByInstanceId.put(identity.instanceId(), member);
+        }
+        context.addStateBytes(ClassicMember.estimateBytes(member.protocols));
+        return member;
+    }
+
+    void removeMember(ClassicMember member) {
+        membersById.remove(member.getMemberId());
+        membersByInstanceId.remove(member.identity.instanceId(), member);
+        setProtocols(member, List.of());
+        setAssignment(member, ClassicMember.NO_BYTES);
+        context.addStateBytes(-ClassicMember.estimateBytes(member.protocols));
+        member.session.cancel();
+    }
+
+    void setProtocols(ClassicMember member, List<Protocol> protocols) {
+        member.protocols.forEach(protocol ->
+                supporterCounts.computeIfPresent(protocol.name(), (_, count) -> count == 1 ? null : count - 1));
+        protocols.forEach(protocol -> supporterCounts.merge(protocol.name(), 1, Integer::sum));
+        context.addStateBytes(ClassicMember.estimateBytes(protocols) - ClassicMember.estimateBytes(member.protocols));
+        member.protocols = protocols;
+    }
+
+    void setAssignment(ClassicMember member, byte[] assignment) {
+        context.addStateBytes((long) assignment.length - member.assignment.length);
+        member.assignment = assignment;
+    }
+
+    /** Returns whether every member except {@code excluded} supports one of {@code protocols}, the same for all. */
+    boolean hasCommonProtocol(List<Protocol> protocols, @Nullable ClassicMember excluded) {
+        Set<String> excludedNames = excluded == null
+                ? Set.of()
+                : excluded.protocols.stream().map(Protocol::name).collect(Collectors.toSet());
+        int otherCount = getCount() - (excluded == null ? 0 : 1);
+        return protocols.stream()
+                .map(Protocol::name)
+                .anyMatch(name ->
+                        supporterCounts.getOrDefault(name, 0) - (excludedNames.contains(name) ? 1 : 0) == otherCount);
+    }
+
+    /** Returns the protocol that most members prefer among those that all support. */
+    String selectProtocol() {
+        Map<String, Integer> voteCounts = new LinkedHashMap<>();
+        for (ClassicMember member : getAll()) {
+            member.protocols.stream()
+                    .map(Protocol::name)
+                    .filter(name -> supporterCounts.getOrDefault(name, 0) == getCount())
+                    .findFirst()
+                    .ifPresent(name -> voteCounts.merge(name, 1, Integer::sum));
+        }
+        return Collections.max(voteCounts.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
+    }
+
+    /** Issues a member id with which a client can join within {@code timeoutMs}. */
+    String reserveMemberId(String clientId, int timeoutMs) {
+        context.checkMemberCount(groupId, reservedIds.size());
+        String memberId = context.generateMemberId(clientId);
+        Deadline deadline = context.createDeadline(() -> releaseReservation(memberId));
+        deadline.setTimeout(timeoutMs);
+        reservedIds.put(memberId, deadline);
+        context.addStateBytes(RESERVATION_BYTES);
+        return memberId;
+    }
+
+    boolean isReserved(String memberId) {
+        return reservedIds.containsKey(memberId);
+    }
+
+    void releaseReservation(String memberId) {
+        Deadline deadline = reservedIds.remove(memberId);
+        if (deadline != null) {
+            deadline.cancel();
+            context.addStateBytes(-RESERVATION_BYTES);
+        }
+    }
+
+    void releaseReservations() {
+        List.copyOf(reservedIds.keySet()).forEach(this::releaseReservation);
+    }
+}

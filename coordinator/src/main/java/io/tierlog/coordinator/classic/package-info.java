@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.coordinator.classic;
+
+import org.jspecify.annotations.NullMarked;

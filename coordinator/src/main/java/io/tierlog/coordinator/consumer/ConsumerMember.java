@@ -1,0 +1,106 @@
+package io.tierlog.coordinator.consumer;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
+import io.tierlog.coordinator.log.GroupRecord.OwnedPartition;
+import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.GroupContext;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a KIP-848 group. Owned by the shard. */
+final class ConsumerMember {
+    final MemberIdentity identity;
+    final Deadline session;
+    final Deadline revocation;
+
+    /** The partitions that the member may use, each with the member epoch in which it received it. */
+    final NavigableMap<PartitionId, Integer> assigned = new TreeMap<>();
+
+    /** The partitions that the member was told to give up and may still be using, with the same epochs. */
+    final NavigableMap<PartitionId, Integer> revoking = new TreeMap<>();
+
+    SortedSet<PartitionId> target = new TreeSet<>();
+    SubscriptionIndex.Entry subscriptionEntry;
+
+    @Nullable
+    String rackId;
+
+    int rebalanceTimeoutMs;
+    int epoch;
+
+    /** The epoch that the member had reported when it got {@link #epoch}; it reports that again if the response was lost. */
+    int acknowledgedEpoch;
+
+    ConsumerMember(
+            GroupContext context,
+            MemberIdentity identity,
+            SubscriptionIndex.Entry subscriptionEntry,
+            BiConsumer<ConsumerMember, String> expiryHandler) {
+        this.identity = identity;
+        this.subscriptionEntry = subscriptionEntry;
+        this.session = context.createDeadline(() -> expiryHandler.accept(this, "its session expired"));
+        this.revocation = context.createDeadline(() -> expiryHandler.accept(this, "it exceeded its rebalance timeout"));
+    }
+
+    String getMemberId() {
+        return identity.memberId();
+    }
+
+    /** Returns whether this static member has left, and keeps its partitions for its successor until its session expires. */
+    boolean hasDeparted() {
+        return epoch == ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH;
+    }
+
+    boolean isReconciled(int assignmentEpoch) {
+        return epoch == assignmentEpoch && revoking.isEmpty() && assigned.size() == target.size();
+    }
+
+    /** Returns whether the member has held {@code partitionId} without interruption since {@code memberEpoch}. */
+    boolean holdsSince(PartitionId partitionId, int memberEpoch) {
+        return assigned.getOrDefault(partitionId, revoking.getOrDefault(partitionId, Integer.MAX_VALUE)) <= memberEpoch;
+    }
+
+    GroupRecord createRecord(String groupId) {
+        return new GroupRecord.ConsumerMemberChanged(
+                groupId,
+                identity,
+                rackId,
+                rebalanceTimeoutMs,
+                subscriptionEntry.subscription,
+                epoch,
+                acknowledgedEpoch,
+                listPartitions(assigned),
+                listPartitions(revoking),
+                List.copyOf(target));
+    }
+
+    void restoreState(GroupRecord.ConsumerMemberChanged record) {
+        rackId = record.rackId();
+        rebalanceTimeoutMs = record.rebalanceTimeoutMs();
+        epoch = record.memberEpoch();
+        acknowledgedEpoch = record.acknowledgedEpoch();
+        target = new TreeSet<>(record.targetPartitions());
+        restorePartitions(assigned, record.assignedPartitions());
+        restorePartitions(revoking, record.revokingPartitions());
+    }
+
+    private static List<OwnedPartition> listPartitions(SortedMap<PartitionId, Integer> epochs) {
+        return epochs.entrySet().stream()
+                .map(entry -> new OwnedPartition(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private static void restorePartitions(SortedMap<PartitionId, Integer> epochs, List<OwnedPartition> partitions) {
+        epochs.clear();
+        partitions.forEach(partition -> epochs.put(partition.partitionId(), partition.assignedEpoch()));
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.coordinator.consumer;
+
+import org.jspecify.annotations.NullMarked;

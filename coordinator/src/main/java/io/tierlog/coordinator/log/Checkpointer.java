@@ -1,0 +1,92 @@
+package io.tierlog.coordinator.log;
+
+import io.tierlog.common.io.Clock;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one partition short: it writes every group again, a few per entry between the ordinary records, and then deletes
+ * what precedes them. An incomplete checkpoint is harmless. The deletion waits until the checkpoint is uploaded, so the
+ * bucket alone always holds a complete state. Owned by the shard.
+ */
+public final class Checkpointer {
+    /** The state to write. */
+    public interface Source {
+        List<String> listGroupIds();
+
+        /** Writes the current state of the group, if it still exists, and returns the number of its offsets and members. */
+        int writeGroup(String groupId);
+    }
+
+    /**
+     * When a checkpoint is due.
+     *
+     * @param minGrowthBytes the growth of the log that causes one, if it also exceeds the size of the previous checkpoint
+     * @param maxInterval the time after which any write causes one
+     * @param valuesPerEntry the number of offsets and members after which an entry takes no further group
+     */
+    public record Policy(long minGrowthBytes, Duration maxInterval, int valuesPerEntry) {}
+
+    /** A committed checkpoint in {@code [startOffset, endOffset)}. */
+    private record Checkpoint(long startOffset, long endOffset) {}
+
+    private final LogChannel channel;
+    private final LogWriter writer;
+    private final Clock clock;
+    private final Policy policy;
+    private final Source source;
+    private @Nullable Checkpoint awaitingDeletion;
+    private boolean active;
+    private long dueWrittenBytes;
+    private long dueNanos;
+
+    public Checkpointer(
+            LogChannel channel, LogWriter writer, Clock clock, Policy policy, Source source, long loadedBytes) {
+        this.channel = channel;
+        this.writer = writer;
+        this.clock = clock;
+        this.policy = policy;
+        this.source = source;
+        this.dueWrittenBytes = policy.minGrowthBytes() - loadedBytes;
+        this.dueNanos = clock.getMonotonicNanos() + policy.maxInterval().toNanos();
+    }
+
+    /** Starts a checkpoint if one is due. Only a write triggers this, so an idle partition stays fully uploaded. */
+    public void onEntryCommitted() {
+        if (!active && (writer.getWrittenBytes() >= dueWrittenBytes || clock.getMonotonicNanos() - dueNanos >= 0)) {
+            active = true;
+            writeGroups(source.listGroupIds().iterator(), writer.getEndOffset(), writer.getWrittenBytes());
+        }
+    }
+
+    /** Deletes the records before the last checkpoint if it is uploaded. After a failure, the next call tries again. */
+    public void deleteObsoleteRecords() {
+        Checkpoint checkpoint = awaitingDeletion;
+        if (checkpoint != null && channel.getRemoteLog().endOffset() >= checkpoint.endOffset()) {
+            awaitingDeletion = null;
+            channel.deleteRecords(checkpoint.startOffset(), succeeded -> {
+                active = !succeeded;
+                awaitingDeletion = succeeded ? null : checkpoint;
+            });
+        }
+    }
+
+    private void writeGroups(Iterator<String> groupIds, long startOffset, long startBytes) {
+        int valueCount = 0;
+        while (groupIds.hasNext() && valueCount < policy.valuesPerEntry()) {
+            valueCount += 1 + source.writeGroup(groupIds.next());
+        }
+        writer.awaitCommit(() -> {
+            if (groupIds.hasNext()) {
+                channel.postTask(() -> writeGroups(groupIds, startOffset, startBytes));
+                return;
+            }
+            awaitingDeletion = new Checkpoint(startOffset, writer.getEndOffset());
+            dueWrittenBytes =
+                    writer.getWrittenBytes() + Math.max(policy.minGrowthBytes(), writer.getWrittenBytes() - startBytes);
+            dueNanos = clock.getMonotonicNanos() + policy.maxInterval().toNanos();
+        });
+    }
+}

@@ -1,0 +1,90 @@
+package io.tierlog.coordinator.log;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import io.tierlog.common.format.BlobFormat;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of the offsets topic. An entry is a list of records that take effect together: Smile (binary JSON) in a
+ * versioned {@link BlobFormat} envelope. It is split into fragments, each a batch with one Kafka record, whose value is a
+ * flags byte followed by the fragment.
+ */
+final class EntryCodec {
+    private static final BlobFormat FORMAT = new BlobFormat("Consumer group entry", 0x544C4752, 1);
+    private static final ObjectMapper MAPPER = createMapper();
+    private static final int FIRST_FRAGMENT = 1;
+    private static final int LAST_FRAGMENT = 2;
+
+    record Entry(List<GroupRecord> records) {}
+
+    private EntryCodec() {}
+
+    /** Returns the record batches of one entry, in append order. */
+    static List<ByteBuffer> encodeEntry(List<GroupRecord> records, int maxFragmentBytes, long timestampMs) {
+        byte[] entry;
+        try {
+            entry = FORMAT.encode(MAPPER.writeValueAsBytes(new Entry(records)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        List<ByteBuffer> batches = new ArrayList<>();
+        for (int start = 0; start < entry.length; start += maxFragmentBytes) {
+            int length = Math.min(maxFragmentBytes, entry.length - start);
+            byte[] value = new byte[1 + length];
+            value[0] =
+                    (byte) ((start == 0 ? FIRST_FRAGMENT : 0) | (start + length == entry.length ? LAST_FRAGMENT : 0));
+            System.arraycopy(entry, start, value, 1, length);
+            batches.add(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestampMs, value))
+                    .buffer());
+        }
+        return batches;
+    }
+
+    private static ObjectMapper createMapper() {
+        SmileMapper.Builder builder = SmileMapper.builder()
+                .enable(
+                        DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+        for (Class<?> subtype : GroupRecord.class.getPermittedSubclasses()) {
+            builder.registerSubtypes(new NamedType(subtype, subtype.getSimpleName()));
+        }
+        return builder.build();
+    }
+
+    /** Joins fragments. It drops an entry whose start a checkpoint has deleted, or whose end a failed leader never wrote. */
+    static final class Decoder {
+        private @Nullable ByteArrayOutputStream partialEntry;
+
+        /** Returns the records of the entry that {@code value} completes, if any. {@code source} is for error messages. */
+        List<GroupRecord> decodeFragment(ByteBuffer value, Object source) throws IOException {
+            int flags = value.get();
+            if ((flags & FIRST_FRAGMENT) != 0) {
+                partialEntry = new ByteArrayOutputStream(value.remaining());
+            }
+            ByteArrayOutputStream entry = partialEntry;
+            if (entry == null) {
+                return List.of();
+            }
+            entry.writeBytes(Utils.toArray(value));
+            if ((flags & LAST_FRAGMENT) == 0) {
+                return List.of();
+            }
+            partialEntry = null;
+            return MAPPER.readValue(FORMAT.decode(entry.toByteArray(), source).payload(), Entry.class)
+                    .records();
+        }
+    }
+}

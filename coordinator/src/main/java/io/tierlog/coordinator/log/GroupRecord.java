@@ -1,0 +1,81 @@
+package io.tierlog.coordinator.log;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tierlog.common.PartitionId;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of a group, as the offsets topic stores it. Each record replaces or removes a whole value, so writing the
+ * current values again is a checkpoint. The names of the classes and of their components are part of the format.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface GroupRecord {
+    String groupId();
+
+    record CommittedOffset(PartitionId partitionId, long offset, int leaderEpoch, String metadata) {}
+
+    /** A protocol that a member of a classic group supports, with its opaque metadata. */
+    record Protocol(String name, byte[] metadata) {}
+
+    /** A partition of a member, and the member epoch in which the member received it. */
+    record OwnedPartition(PartitionId partitionId, int assignedEpoch) {}
+
+    /** Identifies a member and its client. Only a static member has an {@code instanceId}. */
+    record MemberIdentity(String memberId, @Nullable String instanceId, String clientId, String clientHost) {}
+
+    /** What a member of a KIP-848 group subscribes to; {@code topicNames} is sorted, and {@code regex} empty if unused. */
+    record Subscription(
+            List<String> topicNames, String regex, @Nullable String assignorName) {}
+
+    record OffsetsCommitted(String groupId, long clusterTimeMs, List<CommittedOffset> offsets) implements GroupRecord {}
+
+    record OffsetsDeleted(String groupId, List<PartitionId> partitionIds) implements GroupRecord {}
+
+    record GroupDeleted(String groupId) implements GroupRecord {}
+
+    record MemberRemoved(String groupId, String memberId) implements GroupRecord {}
+
+    record ClassicGroupChanged(
+            String groupId,
+            long clusterTimeMs,
+            int generationId,
+            boolean rebalancing,
+            String protocolType,
+            String protocolName,
+            String leaderId)
+            implements GroupRecord {}
+
+    record ClassicMemberChanged(
+            String groupId,
+            MemberIdentity identity,
+            int sessionTimeoutMs,
+            int rebalanceTimeoutMs,
+            List<Protocol> protocols,
+            byte[] assignment)
+            implements GroupRecord {}
+
+    /** The epochs of a KIP-848 group, and the partition counts of the topics that its members subscribe to. */
+    record ConsumerGroupChanged(
+            String groupId,
+            long clusterTimeMs,
+            int groupEpoch,
+            int assignmentEpoch,
+            SortedMap<UUID, Integer> partitionCounts)
+            implements GroupRecord {}
+
+    record ConsumerMemberChanged(
+            String groupId,
+            MemberIdentity identity,
+            @Nullable String rackId,
+            int rebalanceTimeoutMs,
+            Subscription subscription,
+            int memberEpoch,
+            int acknowledgedEpoch,
+            List<OwnedPartition> assignedPartitions,
+            List<OwnedPartition> revokingPartitions,
+            List<PartitionId> targetPartitions)
+            implements GroupRecord {}
+}

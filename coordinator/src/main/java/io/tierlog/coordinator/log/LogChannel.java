@@ -1,0 +1,96 @@
+package io.tierlog.coordinator.log;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.RemoteLog;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The access to one partition of the offsets topic, from one load until the first failure or the end of the leader epoch.
+ * After that, no callback runs. Owned by the shard.
+ */
+public final class LogChannel {
+    private final OffsetsLog log;
+    private final OffsetsLog.Leadership leadership;
+    private final EventLoop loop;
+    private final Supplier<MetadataImage> imageSupplier;
+    private final Consumer<Throwable> failureHandler;
+    private boolean closed;
+
+    /** Creates the channel; {@code failureHandler} must close it. */
+    public LogChannel(
+            OffsetsLog log,
+            OffsetsLog.Leadership leadership,
+            EventLoop loop,
+            Supplier<MetadataImage> imageSupplier,
+            Consumer<Throwable> failureHandler) {
+        this.log = log;
+        this.leadership = leadership;
+        this.loop = loop;
+        this.imageSupplier = imageSupplier;
+        this.failureHandler = failureHandler;
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    /** Runs {@code task} unless the channel is closed. An exception fails the channel, since memory may differ from the log. */
+    public void runTask(Runnable task) {
+        try {
+            if (!closed) {
+                task.run();
+            }
+        } catch (RuntimeException e) {
+            reportFailure(e);
+        }
+    }
+
+    PartitionId getPartitionId() {
+        return leadership.partitionId();
+    }
+
+    RemoteLog getRemoteLog() {
+        return Objects.requireNonNull(imageSupplier.get().getPartition(leadership.partitionId()))
+                .remoteLog();
+    }
+
+    void postTask(Runnable task) {
+        loop.execute(() -> runTask(task));
+    }
+
+    void appendBatch(ByteBuffer batch, Consumer<Long> onCommitted) {
+        awaitResult(log.appendBatch(leadership, batch), onCommitted);
+    }
+
+    void confirmHighWatermark(Consumer<Long> onConfirmed) {
+        awaitResult(log.confirmHighWatermark(leadership), onConfirmed);
+    }
+
+    void readBatches(long offset, Consumer<ByteBuffer> onRead) {
+        awaitResult(log.readBatches(leadership, offset), onRead);
+    }
+
+    /** Tells {@code onOutcome} whether the deletion is known to have succeeded. A failure leaves the channel open. */
+    void deleteRecords(long offset, Consumer<Boolean> onOutcome) {
+        loop.handleCompletion(
+                log.deleteRecords(leadership, offset),
+                _ -> runTask(() -> onOutcome.accept(true)),
+                _ -> runTask(() -> onOutcome.accept(false)));
+    }
+
+    private <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onSuccess) {
+        loop.handleCompletion(future, value -> runTask(() -> onSuccess.accept(value)), this::reportFailure);
+    }
+
+    private void reportFailure(Throwable failure) {
+        if (!closed) {
+            failureHandler.accept(failure);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.tierlog.coordinator.log;
+
+import io.tierlog.common.io.Clock;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the records of one partition. All records that arrive during one append form the next entry. Only one batch is in
+ * flight, so the log never holds a record without those before it. Owned by the shard.
+ */
+public final class LogWriter {
+    private final LogChannel channel;
+    private final Clock clock;
+    private final int maxFragmentBytes;
+    private final Runnable commitListener;
+    private List<GroupRecord> pendingRecords = new ArrayList<>();
+    private List<Runnable> pendingCallbacks = new ArrayList<>();
+    private @Nullable List<Runnable> inFlightCallbacks;
+    private long endOffset;
+    private long writtenBytes;
+
+    /** Creates a writer; {@code commitListener} runs after each committed entry. */
+    public LogWriter(LogChannel channel, Clock clock, int maxFragmentBytes, Runnable commitListener) {
+        this.channel = channel;
+        this.clock = clock;
+        this.maxFragmentBytes = maxFragmentBytes;
+        this.commitListener = commitListener;
+    }
+
+    /** Queues {@code record}. The records of one event loop task are committed atomically. */
+    public void writeRecord(GroupRecord record) {
+        if (pendingRecords.isEmpty() && inFlightCallbacks == null) {
+            channel.postTask(this::flushRecords);
+        }
+        pendingRecords.add(record);
+    }
+
+    /** Runs {@code callback} when every record queued so far is committed, possibly within this call. */
+    public void awaitCommit(Runnable callback) {
+        if (!pendingRecords.isEmpty()) {
+            pendingCallbacks.add(callback);
+        } else if (inFlightCallbacks != null) {
+            inFlightCallbacks.add(callback);
+        } else {
+            callback.run();
+        }
+    }
+
+    /** Runs {@code callback} when every batch of an earlier writer of this epoch is committed, by appending an empty entry. */
+    public void commitEarlierAppends(Runnable callback) {
+        appendFragments(encodeEntry(List.of()).iterator(), callback);
+    }
+
+    public boolean hasUncommittedRecords() {
+        return !pendingRecords.isEmpty() || inFlightCallbacks != null;
+    }
+
+    /** Returns the offset after the last batch that this writer has committed, or 0. */
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    private void flushRecords() {
+        if (pendingRecords.isEmpty() || inFlightCallbacks != null) {
+            return;
+        }
+        List<ByteBuffer> batches = encodeEntry(pendingRecords);
+        List<Runnable> callbacks = pendingCallbacks;
+        inFlightCallbacks = callbacks;
+        pendingRecords = new ArrayList<>();
+        pendingCallbacks = new ArrayList<>();
+        appendFragments(batches.iterator(), () -> {
+            inFlightCallbacks = null;
+            callbacks.forEach(Runnable::run);
+            commitListener.run();
+            flushRecords();
+        });
+    }
+
+    private List<ByteBuffer> encodeEntry(List<GroupRecord> records) {
+        return EntryCodec.encodeEntry(records, maxFragmentBytes, Math.max(clock.getWallClockMillis(), 0));
+    }
+
+    private void appendFragments(Iterator<ByteBuffer> batches, Runnable onCommitted) {
+        ByteBuffer batch = batches.next();
+        writtenBytes += batch.remaining();
+        channel.appendBatch(batch, baseOffset -> {
+            endOffset = baseOffset + 1;
+            if (batches.hasNext()) {
+                appendFragments(batches, onCommitted);
+            } else {
+                onCommitted.run();
+            }
+        });
+    }
+}

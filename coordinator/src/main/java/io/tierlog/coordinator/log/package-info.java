@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.coordinator.log;
+
+import org.jspecify.annotations.NullMarked;

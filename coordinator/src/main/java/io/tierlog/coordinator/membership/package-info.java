@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.coordinator.membership;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,155 @@
+package io.tierlog.coordinator.state;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.classic.ClassicGroup;
+import io.tierlog.coordinator.consumer.ConsumerGroup;
+import io.tierlog.coordinator.log.Checkpointer;
+import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.membership.GroupContext;
+import io.tierlog.coordinator.membership.Membership;
+import io.tierlog.metadata.MetadataImage;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The groups of one partition of the offsets topic. A request changes this state at once and writes records that
+ * reproduce the change; its response is held back until they are committed. Owned by the shard.
+ */
+public final class GroupTable implements Checkpointer.Source {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupTable.class);
+
+    private final GroupContext context;
+    private final SortedMap<String, Group> groups = new TreeMap<>();
+    private @Nullable Map<String, UUID> knownTopicIds;
+
+    public GroupTable(GroupContext context) {
+        this.context = context;
+    }
+
+    /** Applies a record during a load. The log may start with changes to a group whose complete state follows later. */
+    public void replayRecord(GroupRecord record) {
+        String groupId = record.groupId();
+        switch (record) {
+            case GroupRecord.OffsetsCommitted commit -> obtainGroup(groupId).applyCommit(commit);
+            case GroupRecord.OffsetsDeleted deletion -> obtainGroup(groupId).removeOffsets(deletion.partitionIds());
+            case GroupRecord.GroupDeleted _ -> discardGroup(groupId);
+            case GroupRecord.MemberRemoved removal ->
+                obtainGroup(groupId).getMembership().replayRemoval(removal.memberId());
+            case GroupRecord.ClassicGroupChanged change ->
+                obtainClassicGroup(groupId).replayGroup(change);
+            case GroupRecord.ClassicMemberChanged change ->
+                obtainClassicGroup(groupId).replayMember(change);
+            case GroupRecord.ConsumerGroupChanged change ->
+                obtainConsumerGroup(groupId).replayGroup(change);
+            case GroupRecord.ConsumerMemberChanged change ->
+                obtainConsumerGroup(groupId).replayMember(change);
+        }
+    }
+
+    public void resumeGroups() {
+        removeOffsetsOfDeletedTopics();
+        groups.values().forEach(group -> group.getMembership().resumeMembers());
+    }
+
+    /** Needs no record: a topic id is never reused, and the next load removes the same offsets. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
+    public void removeOffsetsOfDeletedTopics() {
+        MetadataImage image = context.getImage();
+        Map<String, UUID> previous = knownTopicIds;
+        knownTopicIds = image.topicIdsByName();
+        if (previous == null
+                || (previous != knownTopicIds && !previous.values().stream().allMatch(image.topics()::containsKey))) {
+            for (Group group : groups.values()) {
+                group.removeOffsets(group.getPartitionIds().stream()
+                        .filter(partitionId -> image.getTopic(partitionId.topicId()) == null)
+                        .toList());
+            }
+        }
+    }
+
+    public void deleteExpiredGroups() {
+        for (String groupId : groups.entrySet().stream()
+                .filter(entry -> entry.getValue().isExpired())
+                .map(Map.Entry::getKey)
+                .toList()) {
+            LOG.info("Deleting groupId={}, because it has had no member and no commit for its retention time", groupId);
+            deleteGroup(groupId);
+        }
+    }
+
+    @Override
+    public List<String> listGroupIds() {
+        return List.copyOf(groups.keySet());
+    }
+
+    @Override
+    public int writeGroup(String groupId) {
+        Group group = groups.get(groupId);
+        return group == null ? 0 : group.writeState();
+    }
+
+    GroupContext getContext() {
+        return context;
+    }
+
+    @Nullable
+    Group findGroup(String groupId) {
+        return groups.get(groupId);
+    }
+
+    @Nullable
+    Membership findMembership(String groupId) {
+        Group group = groups.get(groupId);
+        return group == null ? null : group.getMembership();
+    }
+
+    Group requireGroup(String groupId) {
+        Group group = groups.get(groupId);
+        if (group == null) {
+            throw new RequestException(Errors.GROUP_ID_NOT_FOUND, "groupId=%s does not exist".formatted(groupId));
+        }
+        return group;
+    }
+
+    /** Returns the group, or a new one without members. */
+    Group obtainGroup(String groupId) {
+        return groups.computeIfAbsent(groupId, _ -> new Group(context, groupId, new ClassicGroup(context, groupId)));
+    }
+
+    void deleteGroup(String groupId) {
+        discardGroup(groupId);
+        context.writeRecord(new GroupRecord.GroupDeleted(groupId));
+    }
+
+    private void discardGroup(String groupId) {
+        Group group = groups.remove(groupId);
+        if (group != null) {
+            group.close();
+        }
+    }
+
+    private ClassicGroup obtainClassicGroup(String groupId) {
+        return obtainMembership(groupId, ClassicGroup.class, ClassicGroup::new);
+    }
+
+    private ConsumerGroup obtainConsumerGroup(String groupId) {
+        return obtainMembership(groupId, ConsumerGroup.class, ConsumerGroup::new);
+    }
+
+    private <M extends Membership> M obtainMembership(
+            String groupId, Class<M> type, BiFunction<GroupContext, String, M> factory) {
+        Group group = obtainGroup(groupId);
+        if (!type.isInstance(group.getMembership())) {
+            group.replaceMembership(factory.apply(context, groupId));
+        }
+        return type.cast(group.getMembership());
+    }
+}

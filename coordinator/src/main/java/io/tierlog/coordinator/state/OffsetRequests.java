@@ -1,0 +1,204 @@
+package io.tierlog.coordinator.state;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.consumer.ConsumerGroup;
+import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
+import io.tierlog.coordinator.membership.GroupContext;
+import io.tierlog.coordinator.membership.TopicIds;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Commits, reads and deletes offsets. They are kept by topic id, so a re-created topic inherits none. */
+public final class OffsetRequests {
+    private OffsetRequests() {}
+
+    public static OffsetCommitResponseData commitOffsets(GroupTable table, OffsetCommitRequestData request) {
+        GroupContext context = table.getContext();
+        OffsetCommitResponseData response = new OffsetCommitResponseData();
+        List<CommittedOffset> offsets = new ArrayList<>();
+        for (var requestTopic : request.topics()) {
+            Topic topic = findTopic(context.getImage(), requestTopic.topicId(), requestTopic.name());
+            var responseTopic = new OffsetCommitResponseTopic()
+                    .setTopicId(requestTopic.topicId())
+                    .setName(requestTopic.name());
+            response.topics().add(responseTopic);
+            for (var partition : requestTopic.partitions()) {
+                String metadata = partition.committedMetadata() == null
+                                || partition.committedMetadata().isEmpty()
+                        ? ""
+                        : partition.committedMetadata();
+                Errors error = Errors.NONE;
+                if (topic == null || !hasPartition(topic, partition.partitionIndex())) {
+                    error = topic == null && usesTopicId(requestTopic.topicId())
+                            ? Errors.UNKNOWN_TOPIC_ID
+                            : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+                } else if (metadata.length() > context.getConfig().maxOffsetMetadataLength()) {
+                    error = Errors.OFFSET_METADATA_TOO_LARGE;
+                } else {
+                    offsets.add(new CommittedOffset(
+                            new PartitionId(topic.topicId(), partition.partitionIndex()),
+                            partition.committedOffset(),
+                            partition.committedLeaderEpoch(),
+                            metadata));
+                }
+                responseTopic
+                        .partitions()
+                        .add(new OffsetCommitResponsePartition()
+                                .setPartitionIndex(partition.partitionIndex())
+                                .setErrorCode(error.code()));
+            }
+        }
+        if (!offsets.isEmpty()) {
+            validateCommit(table, request, offsets);
+            var record = new GroupRecord.OffsetsCommitted(
+                    request.groupId(), context.getImage().clusterTimeMs(), offsets);
+            table.obtainGroup(request.groupId()).applyCommit(record);
+            context.writeRecord(record);
+        }
+        return response;
+    }
+
+    public static OffsetFetchResponseGroup fetchOffsets(GroupTable table, OffsetFetchRequestGroup request) {
+        MetadataImage image = table.getContext().getImage();
+        Group group = table.findGroup(request.groupId());
+        if (request.memberId() != null
+                && request.memberEpoch() >= 0
+                && table.findMembership(request.groupId()) instanceof ConsumerGroup members) {
+            members.validateOffsetFetch(request.memberId(), request.memberEpoch());
+        }
+        OffsetFetchResponseGroup response = new OffsetFetchResponseGroup().setGroupId(request.groupId());
+        for (OffsetFetchRequestTopics requestTopic :
+                request.topics() != null ? request.topics() : listCommittedTopics(group, image)) {
+            Topic topic = findTopic(image, requestTopic.topicId(), requestTopic.name());
+            var responseTopic = new OffsetFetchResponseTopics()
+                    .setTopicId(requestTopic.topicId())
+                    .setName(requestTopic.name());
+            response.topics().add(responseTopic);
+            for (int index : requestTopic.partitionIndexes()) {
+                CommittedOffset offset = group == null || topic == null
+                        ? null
+                        : group.findOffset(new PartitionId(topic.topicId(), index));
+                var partition = new OffsetFetchResponsePartitions()
+                        .setPartitionIndex(index)
+                        .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET);
+                if (offset != null) {
+                    partition
+                            .setCommittedOffset(offset.offset())
+                            .setCommittedLeaderEpoch(offset.leaderEpoch())
+                            .setMetadata(offset.metadata());
+                } else if (topic == null && usesTopicId(requestTopic.topicId())) {
+                    partition.setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
+                }
+                responseTopic.partitions().add(partition);
+            }
+        }
+        return response;
+    }
+
+    public static OffsetDeleteResponseData deleteOffsets(GroupTable table, OffsetDeleteRequestData request) {
+        Group group = table.requireGroup(request.groupId());
+        Set<String> subscribedTopics = group.getMembership()
+                .findSubscribedTopics()
+                .orElseThrow(() -> new RequestException(
+                        Errors.NON_EMPTY_GROUP,
+                        "groupId=%s has members whose topics are unknown".formatted(request.groupId())));
+        OffsetDeleteResponseData response = new OffsetDeleteResponseData();
+        List<PartitionId> partitionIds = new ArrayList<>();
+        for (var requestTopic : request.topics()) {
+            Topic topic = table.getContext().getImage().getTopic(requestTopic.name());
+            var responseTopic = new OffsetDeleteResponseTopic().setName(requestTopic.name());
+            response.topics().add(responseTopic);
+            for (var partition : requestTopic.partitions()) {
+                Errors error = Errors.NONE;
+                if (topic == null || !hasPartition(topic, partition.partitionIndex())) {
+                    error = Errors.UNKNOWN_TOPIC_OR_PARTITION;
+                } else if (subscribedTopics.contains(topic.name())) {
+                    error = Errors.GROUP_SUBSCRIBED_TO_TOPIC;
+                } else {
+                    partitionIds.add(new PartitionId(topic.topicId(), partition.partitionIndex()));
+                }
+                responseTopic
+                        .partitions()
+                        .add(new OffsetDeleteResponsePartition()
+                                .setPartitionIndex(partition.partitionIndex())
+                                .setErrorCode(error.code()));
+            }
+        }
+        group.removeOffsets(partitionIds);
+        table.getContext().writeRecord(new GroupRecord.OffsetsDeleted(request.groupId(), partitionIds));
+        return response;
+    }
+
+    /** Returns the topic that a request names by id or, if {@code topicId} is zero, by name. */
+    public static @Nullable Topic findTopic(MetadataImage image, Uuid topicId, String name) {
+        return usesTopicId(topicId) ? image.getTopic(TopicIds.convertFromKafkaId(topicId)) : image.getTopic(name);
+    }
+
+    private static void validateCommit(
+            GroupTable table, OffsetCommitRequestData request, List<CommittedOffset> offsets) {
+        Group group = table.findGroup(request.groupId());
+        // Administrators and consumers without a subscription commit without a generation, and only while there is no
+        // member.
+        boolean fromMember = request.generationIdOrMemberEpoch() >= 0;
+        if (group != null && (fromMember || group.getMembership().getMemberCount() > 0)) {
+            group.getMembership()
+                    .validateCommit(
+                            request,
+                            offsets.stream().map(CommittedOffset::partitionId).toList());
+        } else if (fromMember) {
+            throw new RequestException(
+                    Errors.UNKNOWN_MEMBER_ID, "groupId=%s does not exist".formatted(request.groupId()));
+        }
+        long growthBytes = group == null ? Group.OVERHEAD_BYTES : 0;
+        for (CommittedOffset offset : offsets) {
+            growthBytes += Group.estimateBytes(offset)
+                    - Group.estimateBytes(group == null ? null : group.findOffset(offset.partitionId()));
+        }
+        table.getContext().checkCapacity(request.groupId(), growthBytes, Errors.INVALID_COMMIT_OFFSET_SIZE);
+    }
+
+    private static List<OffsetFetchRequestTopics> listCommittedTopics(@Nullable Group group, MetadataImage image) {
+        List<OffsetFetchRequestTopics> topics = new ArrayList<>();
+        TopicIds.groupByTopic(group == null ? List.of() : group.getPartitionIds())
+                .forEach((topicId, indexes) -> {
+                    Topic topic = image.getTopic(topicId);
+                    if (topic != null) {
+                        topics.add(new OffsetFetchRequestTopics()
+                                .setTopicId(TopicIds.convertToKafkaId(topicId))
+                                .setName(topic.name())
+                                .setPartitionIndexes(indexes));
+                    }
+                });
+        return topics;
+    }
+
+    private static boolean usesTopicId(Uuid topicId) {
+        return !topicId.equals(Uuid.ZERO_UUID);
+    }
+
+    private static boolean hasPartition(Topic topic, int index) {
+        return index >= 0 && index < topic.partitions().size();
+    }
+}

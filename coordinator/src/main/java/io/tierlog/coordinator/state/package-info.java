@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.coordinator.state;
+
+import org.jspecify.annotations.NullMarked;

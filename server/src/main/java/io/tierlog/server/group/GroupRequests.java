@@ -1,0 +1,37 @@
+package io.tierlog.server.group;
+
+import io.tierlog.server.api.ResponseCollector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Runs a request that names several groups, each of which has its own result. */
+final class GroupRequests {
+    /** Creates the result of a refused entry. */
+    @FunctionalInterface
+    interface RefusalEncoder<E, R> {
+        R encodeRefusal(E entry, short errorCode, String message);
+    }
+
+    private GroupRequests() {}
+
+    /** Returns the results in the order of {@code entries}. */
+    static <E, R> CompletableFuture<List<R>> runForEach(
+            List<E> entries, Function<E, CompletableFuture<R>> operation, RefusalEncoder<E, R> refusalEncoder) {
+        ResponseCollector collector = new ResponseCollector();
+        List<CompletableFuture<R>> results = new ArrayList<>();
+        for (E entry : entries) {
+            CompletableFuture<R> result = new CompletableFuture<>();
+            results.add(result);
+            collector.addOperation(
+                    () -> operation.apply(entry),
+                    result::complete,
+                    (code, message) -> result.complete(refusalEncoder.encodeRefusal(entry, code, message)));
+        }
+        return collector
+                .completeWith(results)
+                .thenApply(
+                        _ -> results.stream().map(CompletableFuture::resultNow).toList());
+    }
+}

@@ -1,0 +1,63 @@
+package io.tierlog.server.group;
+
+import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.coordinator.membership.RequestOrigin;
+import io.tierlog.server.api.RequestContext;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.HeartbeatRequest;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+
+/** Answers the requests with which members join, stay in and leave a group. */
+public final class MembershipHandlers {
+    private final GroupAccess access;
+
+    public MembershipHandlers(GroupAccess access) {
+        this.access = access;
+    }
+
+    public CompletableFuture<JoinGroupResponseData> joinGroup(RequestContext context, JoinGroupRequest request) {
+        return accessGroup(context, request.data().groupId()).joinGroup(describeOrigin(context), request.data());
+    }
+
+    public CompletableFuture<SyncGroupResponseData> syncGroup(RequestContext context, SyncGroupRequest request) {
+        return accessGroup(context, request.data().groupId()).syncGroup(request.data());
+    }
+
+    public CompletableFuture<HeartbeatResponseData> handleHeartbeat(RequestContext context, HeartbeatRequest request) {
+        return accessGroup(context, request.data().groupId()).handleHeartbeat(request.data());
+    }
+
+    public CompletableFuture<LeaveGroupResponseData> leaveGroup(RequestContext context, LeaveGroupRequest request) {
+        return accessGroup(context, request.data().groupId())
+                .leaveGroup(request.normalizedData())
+                .thenApply(response -> new LeaveGroupResponse(response, request.version()).data());
+    }
+
+    public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
+            RequestContext context, ConsumerGroupHeartbeatRequest request) {
+        return accessGroup(context, request.data().groupId())
+                .handleConsumerHeartbeat(describeOrigin(context), request.data());
+    }
+
+    private GroupCoordinator accessGroup(RequestContext context, String groupId) {
+        return access.accessGroup(context, groupId, AclOperation.READ);
+    }
+
+    private static RequestOrigin describeOrigin(RequestContext context) {
+        // Kafka's tools expect the leading slash.
+        return new RequestOrigin(
+                context.header().clientId(),
+                "/" + context.connection().getRemoteAddress().getAddress().getHostAddress(),
+                context.getVersion());
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.group;
+
+import org.jspecify.annotations.NullMarked;
