@@ -5,7 +5,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.log.OffsetsLog;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -16,7 +16,7 @@ final class ShardCoordinator {
     private final CoordinatorServices services;
     private final CoordinatorShard shard;
     private final Predicate<PartitionId> ownership;
-    private final SortedMap<PartitionId, PartitionCoordinator> coordinators = new TreeMap<>();
+    private final NavigableMap<PartitionId, PartitionCoordinator> coordinators = new TreeMap<>();
 
     ShardCoordinator(CoordinatorServices services, CoordinatorShard shard, Predicate<PartitionId> ownership) {
         this.services = services;

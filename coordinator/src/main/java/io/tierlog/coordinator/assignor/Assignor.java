@@ -3,10 +3,10 @@ package io.tierlog.coordinator.assignor;
 import io.tierlog.common.PartitionId;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.UUID;
 
 /** Distributes partitions among the members of a KIP-848 group. Implementations are stateless and deterministic. */
@@ -24,6 +24,6 @@ public interface Assignor {
     String getName();
 
     /** Returns the partitions of each subscriber, in the order of {@code subscribers}. Every topic has a subscriber. */
-    List<SortedSet<PartitionId>> assignPartitions(
+    List<NavigableSet<PartitionId>> assignPartitions(
             SortedMap<UUID, Integer> partitionCounts, List<Subscriber> subscribers);
 }

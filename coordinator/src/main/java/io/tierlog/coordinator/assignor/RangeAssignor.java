@@ -6,8 +6,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -26,7 +26,7 @@ final class RangeAssignor implements Assignor {
     }
 
     @Override
-    public List<SortedSet<PartitionId>> assignPartitions(
+    public List<NavigableSet<PartitionId>> assignPartitions(
             SortedMap<UUID, Integer> partitionCounts, List<Subscriber> subscribers) {
         Map<TopicShape, Map<UUID, int[]>> ownersByShape = new LinkedHashMap<>();
         PreviousOwners.findOwners(partitionCounts, subscribers).forEach((topicId, owners) -> {
@@ -38,8 +38,8 @@ final class RangeAssignor implements Assignor {
                     .computeIfAbsent(new TopicShape(owners.length, memberIndexes), _ -> new LinkedHashMap<>())
                     .put(topicId, owners);
         });
-        List<SortedSet<PartitionId>> assignments = subscribers.stream()
-                .<SortedSet<PartitionId>>map(_ -> new TreeSet<>())
+        List<NavigableSet<PartitionId>> assignments = subscribers.stream()
+                .<NavigableSet<PartitionId>>map(_ -> new TreeSet<>())
                 .toList();
         ownersByShape.forEach((shape, ownersByTopic) -> {
             int[] owners = mergeOwners(shape.partitionCount(), ownersByTopic.values());

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -32,7 +31,7 @@ final class UniformAssignor implements Assignor {
     }
 
     @Override
-    public List<SortedSet<PartitionId>> assignPartitions(
+    public List<NavigableSet<PartitionId>> assignPartitions(
             SortedMap<UUID, Integer> partitionCounts, List<Subscriber> subscribers) {
         List<Holder> holders = IntStream.range(0, subscribers.size())
                 .mapToObj(index -> new Holder(index, subscribers.get(index).topicIds()))
@@ -131,8 +130,8 @@ final class UniformAssignor implements Assignor {
             return partitionIds.removeLast();
         }
 
-        SortedSet<PartitionId> collectPartitions() {
-            SortedSet<PartitionId> partitionIds = new TreeSet<>();
+        NavigableSet<PartitionId> collectPartitions() {
+            NavigableSet<PartitionId> partitionIds = new TreeSet<>();
             partitionsByTopic.values().forEach(partitionIds::addAll);
             return partitionIds;
         }

@@ -13,11 +13,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -334,7 +334,7 @@ public final class ConsumerGroup implements Membership {
 
     private void computeTargets() {
         List<ConsumerMember> orderedMembers = List.copyOf(members.values());
-        List<SortedSet<PartitionId>> targets = subscriptions
+        List<NavigableSet<PartitionId>> targets = subscriptions
                 .selectAssignor()
                 .assignPartitions(
                         partitionCounts,

@@ -8,8 +8,7 @@ import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.GroupContext;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.SortedMap;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -28,7 +27,7 @@ final class ConsumerMember {
     /** The partitions that the member was told to give up and may still be using, with the same epochs. */
     final NavigableMap<PartitionId, Integer> revoking = new TreeMap<>();
 
-    SortedSet<PartitionId> target = new TreeSet<>();
+    NavigableSet<PartitionId> target = new TreeSet<>();
     SubscriptionIndex.Entry subscriptionEntry;
 
     @Nullable
@@ -93,13 +92,13 @@ final class ConsumerMember {
         restorePartitions(revoking, record.revokingPartitions());
     }
 
-    private static List<OwnedPartition> listPartitions(SortedMap<PartitionId, Integer> epochs) {
+    private static List<OwnedPartition> listPartitions(NavigableMap<PartitionId, Integer> epochs) {
         return epochs.entrySet().stream()
                 .map(entry -> new OwnedPartition(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
-    private static void restorePartitions(SortedMap<PartitionId, Integer> epochs, List<OwnedPartition> partitions) {
+    private static void restorePartitions(NavigableMap<PartitionId, Integer> epochs, List<OwnedPartition> partitions) {
         epochs.clear();
         partitions.forEach(partition -> epochs.put(partition.partitionId(), partition.assignedEpoch()));
     }

@@ -8,8 +8,8 @@ import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.Membership;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class Group {
 
     private final GroupContext context;
     private final String groupId;
-    private final SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
+    private final NavigableMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
     private Membership membership;
     private long commitTimeMs;
 

@@ -3,6 +3,7 @@ package io.tierlog.server.group;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.server.api.RequestContext;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -45,8 +46,15 @@ public final class MembershipHandlers {
 
     public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
             RequestContext context, ConsumerGroupHeartbeatRequest request) {
-        return accessGroup(context, request.data().groupId())
-                .handleConsumerHeartbeat(describeOrigin(context), request.data());
+        // The request's own error response omits the message, which the consumer shows to its user.
+        return GroupRequests.runForEach(
+                        List.of(request.data()),
+                        data -> accessGroup(context, data.groupId())
+                                .handleConsumerHeartbeat(describeOrigin(context), data),
+                        (_, code, message) -> new ConsumerGroupHeartbeatResponseData()
+                                .setErrorCode(code)
+                                .setErrorMessage(message))
+                .thenApply(List::getFirst);
     }
 
     private GroupCoordinator accessGroup(RequestContext context, String groupId) {

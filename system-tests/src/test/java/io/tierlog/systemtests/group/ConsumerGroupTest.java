@@ -139,7 +139,9 @@ class ConsumerGroupTest {
         }
         try (var consumer = clients.createConsumer(Protocol.UNIFORM.createSettings("depots"))) {
             consumer.subscribe(new SubscriptionPattern("depot-("));
-            assertThatThrownBy(() -> consumer.poll(Conditions.TIMEOUT)).isInstanceOf(InvalidRegularExpression.class);
+            assertThatThrownBy(() -> consumer.poll(Conditions.TIMEOUT))
+                    .isInstanceOf(InvalidRegularExpression.class)
+                    .hasMessageContaining("missing closing )");
         }
     }
 
