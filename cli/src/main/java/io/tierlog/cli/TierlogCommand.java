@@ -13,6 +13,9 @@ import io.tierlog.cli.operator.ControllerCommand;
 import io.tierlog.cli.operator.FlushCommand;
 import io.tierlog.cli.operator.PartitionCommand;
 import io.tierlog.cli.operator.StatusCommand;
+import io.tierlog.cli.recovery.EnableDeletionCommand;
+import io.tierlog.cli.recovery.RestoreCommand;
+import io.tierlog.cli.recovery.VerifyCommand;
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.FailureMessages;
 import java.util.Objects;
@@ -39,6 +42,9 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             FlushCommand.class,
             PartitionCommand.class,
+            VerifyCommand.class,
+            RestoreCommand.class,
+            EnableDeletionCommand.class,
             TopicCommand.class,
             GroupCommand.class,
             ProduceCommand.class,

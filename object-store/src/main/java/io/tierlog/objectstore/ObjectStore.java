@@ -47,6 +47,9 @@ public interface ObjectStore extends AutoCloseable {
     /** Returns every incomplete multipart upload of {@code key}. */
     CompletableFuture<List<MultipartUpload>> listMultipartUploads(String key);
 
+    /** Returns every incomplete multipart upload in the bucket. Not every store can list them by prefix. */
+    CompletableFuture<List<MultipartUpload>> listAllMultipartUploads();
+
     /** Returns the contents of a small object. */
     CompletableFuture<byte[]> getObject(String key);
 

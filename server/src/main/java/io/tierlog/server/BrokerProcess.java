@@ -86,6 +86,7 @@ public final class BrokerProcess implements AutoCloseable {
                 config,
                 broker.getControllerClient(),
                 broker.getTiering()::getStatus,
+                broker.getTiering().getVerifier(),
                 environment.threads().createWorker("administration", 1, Threads.Priority.BACKGROUND));
         try {
             resources.push(KafkaServer.startListener(services, broker.getLogServices(), createListenerConfig(config)));

@@ -103,6 +103,11 @@ final class SimulatedStoreClient implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<List<MultipartUpload>> listAllMultipartUploads() {
+        return startCall(Operation.LIST_MULTIPART, "", 0, _ -> createResponse(List.copyOf(bucket.getOpenUploads())));
+    }
+
+    @Override
     public CompletableFuture<byte[]> getObject(String key) {
         return startCall(Operation.GET, key, 0, fault -> {
             byte[] content = bucket.getObject(key);

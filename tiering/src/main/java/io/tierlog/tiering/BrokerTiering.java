@@ -11,6 +11,7 @@ import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.resource.StoreHealth;
 import io.tierlog.tiering.resource.TieringContext;
 import io.tierlog.tiering.upload.UploadResources;
+import io.tierlog.tiering.verify.HistoryVerifier;
 
 /** The tiering of one broker: the workers, budgets and caches that its shards share. Thread-safe. */
 public final class BrokerTiering {
@@ -19,6 +20,7 @@ public final class BrokerTiering {
     private final DiskMonitor diskMonitor;
     private final UploadResources uploadResources;
     private final ColdReads coldReads;
+    private final HistoryVerifier verifier;
 
     public BrokerTiering(
             NodeEnvironment environment,
@@ -38,6 +40,7 @@ public final class BrokerTiering {
         this.diskMonitor = new DiskMonitor(environment, config, storage, loop);
         this.uploadResources = new UploadResources(context, diskMonitor::areUploadsUrgent);
         this.coldReads = new ColdReads(context, loop, diskMonitor::areUploadsUrgent);
+        this.verifier = new HistoryVerifier(context, loop, coldReads);
     }
 
     /** Returns the tiering of the shard that runs on {@code loop}. */
@@ -46,6 +49,10 @@ public final class BrokerTiering {
         coldReads.addShardLoop(loop);
         diskMonitor.addPressureListener(() -> loop.execute(shard::evaluateAllReplicas));
         return shard;
+    }
+
+    public HistoryVerifier getVerifier() {
+        return verifier;
     }
 
     public TieringStatus getStatus() {

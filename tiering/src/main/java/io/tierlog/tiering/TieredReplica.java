@@ -83,6 +83,7 @@ final class TieredReplica implements TieredLog, ReplicaContext {
     @Override
     public void onMarkerCommitted() {
         markerCommitted = true;
+        onLogChanged();
     }
 
     @Override

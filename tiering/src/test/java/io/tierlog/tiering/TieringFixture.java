@@ -47,6 +47,8 @@ final class TieringFixture {
     /** For each partition, the batches by base offset. */
     final List<TreeMap<Long, ByteBuf>> expectedBatches = new ArrayList<>();
 
+    boolean commitsMarkers = true;
+
     private long startCount;
 
     /** Creates the topic with {@code settings} of the form {@code name=value}. */
@@ -228,6 +230,9 @@ final class TieringFixture {
                 leader.tieredLogs.get(partition).startLeading(getLeaderEpoch(partition));
             });
             leader.commitLog(partition);
+            if (commitsMarkers) {
+                leader.runOnShard(leader.tieredLogs.get(partition)::onMarkerCommitted);
+            }
         }
     }
 

@@ -49,6 +49,18 @@ class UploadTest {
     }
 
     @Test
+    void uploadsASegmentThatAMarkerClosedOnlyWhenTheMarkerIsCommitted() {
+        fixture.appendRecord(0, 100);
+        fixture.leader.commitLog(0);
+        fixture.commitsMarkers = false;
+        fixture.changeEpoch(false);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(store.getBucket().getKeys()).isEmpty();
+        fixture.leader.runOnShard(fixture.leader.tieredLogs.getFirst()::onMarkerCommitted);
+        fixture.waitUntilEvicted();
+    }
+
+    @Test
     void recordsEveryObjectBeforeItIsWritten() {
         store.addCallListener(call -> {
             if (call.operation() != Operation.GET) {

@@ -162,6 +162,21 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<List<MultipartUpload>> listAllMultipartUploads() {
+        return executor.submitCall(
+                "ListMultipartUploads",
+                "",
+                config.baseTimeout(),
+                (client, timeout) -> client
+                        .listMultipartUploadsPaginator(
+                                request -> request.bucket(bucket).overrideConfiguration(timeout))
+                        .uploads()
+                        .stream()
+                        .map(upload -> new MultipartUpload(upload.key(), upload.uploadId()))
+                        .toList());
+    }
+
+    @Override
     public CompletableFuture<byte[]> getObject(String key) {
         return executor.submitCall("GetObject", key, config.computeTimeout(UNKNOWN_BODY_BYTES), (client, timeout) -> {
             byte[] content = client.getObjectAsBytes(

@@ -6,6 +6,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.tiering.TieringStatus;
+import io.tierlog.tiering.verify.HistoryVerifier;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -19,6 +20,7 @@ public record BrokerServices(
         NodeConfig config,
         ControllerClient controller,
         Supplier<TieringStatus> tieringStatus,
+        HistoryVerifier verifier,
         Worker worker) {
 
     /** The size and the free bytes of the file system that holds the data directory. */

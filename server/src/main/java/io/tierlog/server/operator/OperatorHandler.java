@@ -63,6 +63,10 @@ public final class OperatorHandler {
             case OperatorRequest.DescribeBroker _ -> describeBroker();
             case OperatorRequest.Flush flush ->
                 services.refreshImage().thenCompose(image -> flushPartitions(image, flush));
+            case OperatorRequest.VerifyChain verify -> new VerificationOperations(services).verifyChain(verify);
+            case OperatorRequest.InspectBucket inspect -> new VerificationOperations(services).inspectBucket(inspect);
+            case OperatorRequest.EnableDeletion _ ->
+                services.callController(new ControllerRequest.EnableDeletion()).thenApply(_ -> true);
             case OperatorRequest.RecoverPartition recover -> recoverPartition(recover);
         };
     }

@@ -2,6 +2,9 @@ package io.tierlog.server.operator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.tiering.verify.BucketReport;
+import io.tierlog.tiering.verify.ChainReport;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,20 @@ public sealed interface OperatorRequest<R> {
      * @param stopWrites for a full stop: also refuses further writes for a minute, and records that everything is uploaded
      */
     record Flush(@Nullable String topic, boolean stopWrites, int timeoutMs) implements OperatorRequest<FlushResult> {}
+
+    /**
+     * Verifies the next segments of a partition's remote history. Any broker answers it.
+     *
+     * @param limitOffset from the previous report, or {@link Long#MAX_VALUE} in the first request
+     */
+    record VerifyChain(UUID topicId, int partitionIndex, long startOffset, long limitOffset)
+            implements OperatorRequest<ChainReport> {}
+
+    /** Compares the next page of the bucket's listing with the metadata log. Any broker answers it. */
+    record InspectBucket(@Nullable String continuationToken) implements OperatorRequest<BucketReport> {}
+
+    /** Allows object deletion, which is off after a restore. Any broker answers it with true. */
+    record EnableDeletion() implements OperatorRequest<Boolean> {}
 
     /** Resumes a partition that has lost every copy of its tail, and returns the skipped offsets. Any broker answers it. */
     record RecoverPartition(String topic, int partitionIndex) implements OperatorRequest<OffsetRange> {}

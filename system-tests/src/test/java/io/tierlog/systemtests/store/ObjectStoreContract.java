@@ -104,6 +104,9 @@ abstract class ObjectStoreContract {
         assertThat(awaitResult(store.listMultipartUploads("abort/object")))
                 .extracting(MultipartUpload::key)
                 .containsExactly("abort/object", "abort/object");
+        assertThat(awaitResult(store.listAllMultipartUploads()))
+                .extracting(MultipartUpload::key)
+                .contains("abort/object", "abort/object-2");
 
         awaitResult(store.abortMultipartUpload(upload));
         awaitResult(store.abortMultipartUpload(upload));

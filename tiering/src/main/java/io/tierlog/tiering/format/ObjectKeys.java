@@ -4,10 +4,12 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,13 @@ public final class ObjectKeys {
     /** Returns the prefix of every segment and page key of a cluster. */
     public static String formatClusterPrefix(UUID clusterId) {
         return "data/" + clusterId + "/";
+    }
+
+    /** Returns the prefixes that together cover the keys of a cluster, for a parallel listing. */
+    public static List<String> listHashPrefixes(UUID clusterId) {
+        return IntStream.range(0, 256)
+                .mapToObj(hash -> String.format(Locale.ROOT, "%s%02x/", formatClusterPrefix(clusterId), hash))
+                .toList();
     }
 
     public static String formatKey(UUID clusterId, PartitionId partitionId, OpenUpload upload) {

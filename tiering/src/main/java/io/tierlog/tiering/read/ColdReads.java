@@ -6,6 +6,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.tiering.format.ObjectReader;
 import io.tierlog.tiering.format.SegmentFooter;
 import io.tierlog.tiering.format.StoredBlock;
 import io.tierlog.tiering.resource.Futures;
@@ -56,6 +57,21 @@ public final class ColdReads {
 
     public CompletableFuture<List<RemoteSegment>> loadPage(RemoteChain chain, PageReference page) {
         return Futures.startOn(loop, () -> catalog.loadPage(chain, page, INTERNAL_CLIENT_KEY));
+    }
+
+    /** Returns a reader that bypasses the caches, and takes its share of the budgets as {@code clientKey}. */
+    public ObjectReader createObjectReader(String clientKey) {
+        return new ObjectReader() {
+            @Override
+            public <T> CompletableFuture<T> readRange(String key, long position, int length, Decoder<T> decoder) {
+                return Futures.startOn(loop, () -> downloader.downloadRange(key, position, length, clientKey, decoder));
+            }
+
+            @Override
+            public <T> CompletableFuture<T> readObject(String key, Decoder<T> decoder) {
+                return Futures.startOn(loop, () -> downloader.downloadObject(key, clientKey, decoder));
+            }
+        };
     }
 
     CompletableFuture<ByteBuf> readRemoteBatches(RemoteRead read) {

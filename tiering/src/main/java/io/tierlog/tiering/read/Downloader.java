@@ -7,11 +7,11 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.tiering.format.ObjectReader.Decoder;
 import io.tierlog.tiering.resource.BufferPool;
 import io.tierlog.tiering.resource.FairBudget;
 import io.tierlog.tiering.resource.Futures;
 import io.tierlog.tiering.resource.TieringContext;
-import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -25,11 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Downloader {
     private static final int MAX_REQUEST_COUNT = 128;
-
-    /** Verifies a response on a cold thread. The response is valid only during the call. */
-    interface Decoder<T> {
-        T decodeResponse(ByteBuf response) throws IOException;
-    }
 
     private final TieringContext context;
     private final EventLoop loop;

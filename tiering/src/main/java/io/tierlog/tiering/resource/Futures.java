@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 public final class Futures {
     private Futures() {}
 
-    /** Returns a future with the outcome of {@code future} whose dependent stages run on {@code loop}. Called on it. */
+    /** Returns a future with the outcome of {@code future} that completes on {@code loop}. */
     public static <T> CompletableFuture<T> completeOn(EventLoop loop, CompletableFuture<T> future) {
         CompletableFuture<T> result = new CompletableFuture<>();
         loop.handleCompletion(future, result::complete, result::completeExceptionally);

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.cli.recovery;
+
+import org.jspecify.annotations.NullMarked;

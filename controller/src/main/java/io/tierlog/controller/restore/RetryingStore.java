@@ -1,0 +1,94 @@
+package io.tierlog.controller.restore;
+
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.Backoff;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.tiering.format.ObjectReader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking calls to the store for a restore, each repeated a few times. Thread-safe. */
+final class RetryingStore implements ObjectReader {
+    private static final int MAX_ATTEMPTS = 8;
+
+    private final ObjectStore store;
+
+    RetryingStore(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** Returns the result of {@code call}, or throws the failure of its last attempt. */
+    static <T> T retryCall(Supplier<CompletableFuture<T>> call) throws IOException, InterruptedException {
+        Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2), new SplittableRandom());
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return awaitResult(call.get());
+            } catch (ObjectStoreException | CorruptDataException e) {
+                if (attempt == MAX_ATTEMPTS) {
+                    throw e;
+                }
+            }
+            Thread.sleep(backoff.computeNextDelay());
+        }
+    }
+
+    static <T> T awaitResult(CompletableFuture<T> future) throws IOException, InterruptedException {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException failure) {
+                throw failure;
+            }
+            throw new CompletionException(e.getCause());
+        }
+    }
+
+    ObjectStore.ObjectPage listObjects(String prefix, @Nullable String continuationToken)
+            throws IOException, InterruptedException {
+        return retryCall(() -> store.listObjects(prefix, continuationToken));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readRange(String key, long position, int length, Decoder<T> decoder) {
+        return readBytes(
+                () -> {
+                    byte[] bytes = new byte[length];
+                    return store.getRange(key, position, ByteBuffer.wrap(bytes)).thenApply(_ -> bytes);
+                },
+                decoder);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readObject(String key, Decoder<T> decoder) {
+        return readBytes(() -> store.getObject(key), decoder);
+    }
+
+    private static <T> CompletableFuture<T> readBytes(Supplier<CompletableFuture<byte[]>> call, Decoder<T> decoder) {
+        try {
+            return CompletableFuture.completedFuture(
+                    retryCall(() -> call.get().thenApply(bytes -> decodeBytes(bytes, decoder))));
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static <T> T decodeBytes(byte[] bytes, Decoder<T> decoder) {
+        try {
+            return decoder.decodeResponse(Unpooled.wrappedBuffer(bytes));
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
+    }
+}

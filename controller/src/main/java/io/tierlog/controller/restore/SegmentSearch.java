@@ -1,0 +1,146 @@
+package io.tierlog.controller.restore;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStore.ObjectPage;
+import io.tierlog.objectstore.ObjectStore.ObjectSummary;
+import io.tierlog.tiering.format.BlockCodec;
+import io.tierlog.tiering.format.ObjectKeys;
+import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.tiering.verify.SegmentCheck;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+
+/** Finds and verifies the segment objects that were uploaded after a snapshot. Blocking. */
+final class SegmentSearch {
+    private static final int THREAD_COUNT = 32;
+
+    /**
+     * What the bucket holds beyond the snapshot.
+     *
+     * @param damageByKey the objects that failed verification, with the reason
+     * @param foreignObjectCount the segments of partitions that the snapshot neither has nor has queued for deletion
+     */
+    record Findings(
+            Map<PartitionId, List<RemoteSegment>> segments,
+            SortedMap<String, String> damageByKey,
+            long foreignObjectCount) {}
+
+    private final RetryingStore store;
+    private final MetadataImage snapshot;
+    private final BlockCodec codec = new BlockCodec(new UnpooledByteBufAllocator(false));
+    private final Set<PartitionId> deletedPartitions;
+    private final Map<PartitionId, List<RemoteSegment>> segments = new TreeMap<>();
+    private final SortedMap<String, String> damageByKey = new ConcurrentSkipListMap<>();
+    private final LongAdder foreignObjectCount = new LongAdder();
+
+    SegmentSearch(ObjectStore store, MetadataImage snapshot) {
+        this.store = new RetryingStore(store);
+        this.snapshot = snapshot;
+        this.deletedPartitions = snapshot.deletionQueue().deletions().values().stream()
+                .map(PendingDeletion::partitionId)
+                .collect(Collectors.toSet());
+    }
+
+    /** Fails if the store does, because a segment that is skipped would silently shorten its partition. */
+    Findings findSegments() throws IOException, InterruptedException {
+        try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+            List<Callable<Boolean>> searches = ObjectKeys.listHashPrefixes(snapshot.clusterId()).stream()
+                    .<Callable<Boolean>>map(prefix -> () -> searchPrefix(prefix))
+                    .toList();
+            for (Future<Boolean> search : executor.invokeAll(searches)) {
+                search.get();
+            }
+        } catch (ExecutionException e) {
+            throw new IOException("Cannot search the bucket for segments: " + e.getMessage(), e);
+        }
+        return new Findings(segments, damageByKey, foreignObjectCount.sum());
+    }
+
+    private boolean searchPrefix(String prefix) throws IOException, InterruptedException {
+        String continuationToken = null;
+        do {
+            ObjectPage page = store.listObjects(prefix, continuationToken);
+            for (ObjectSummary object : page.objects()) {
+                inspectObject(object);
+            }
+            continuationToken = page.continuationToken();
+        } while (continuationToken != null);
+        return true;
+    }
+
+    private void inspectObject(ObjectSummary object) throws IOException, InterruptedException {
+        ObjectKeys.ParsedKey parsed = ObjectKeys.parseKey(object.key());
+        if (parsed == null || parsed.upload().kind() != OpenUpload.Kind.SEGMENT) {
+            return;
+        }
+        Partition partition = snapshot.getPartition(parsed.partitionId());
+        if (partition == null) {
+            foreignObjectCount.add(deletedPartitions.contains(parsed.partitionId()) ? 0 : 1);
+        } else if (parsed.upload().startOffset() >= partition.remoteLog().endOffset() && !isAborted(parsed.upload())) {
+            try {
+                addSegment(parsed.partitionId(), verifyObject(object));
+            } catch (CorruptDataException e) {
+                damageByKey.put(object.key(), String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    /** A controller of the old generation may still be deleting what the snapshot records as aborted. */
+    private boolean isAborted(OpenUpload upload) {
+        return snapshot.deletionQueue().abortedObjectIds().contains(upload.objectId());
+    }
+
+    private RemoteSegment verifyObject(ObjectSummary object) throws IOException, InterruptedException {
+        String key = object.key();
+        if (object.sizeBytes() < SegmentFooter.TRAILER_BYTES) {
+            throw new CorruptDataException("The object has only sizeBytes=" + object.sizeBytes());
+        }
+        int footerBytes = RetryingStore.awaitResult(store.readRange(
+                key, object.sizeBytes() - SegmentFooter.TRAILER_BYTES, SegmentFooter.TRAILER_BYTES, response -> {
+                    int sizeBytes = response.getInt(0);
+                    if (sizeBytes <= 0 || sizeBytes > Math.min(object.sizeBytes(), SegmentFooter.MAX_BLOCK_BYTES)) {
+                        throw new CorruptDataException("footerSizeBytes=%d is impossible with sizeBytes=%d"
+                                .formatted(sizeBytes, object.sizeBytes()));
+                    }
+                    return sizeBytes;
+                }));
+        SegmentFooter footer = RetryingStore.awaitResult(store.readRange(
+                key,
+                object.sizeBytes() - footerBytes,
+                footerBytes,
+                response -> SegmentFooter.decodeFooter(ByteBufUtil.getBytes(response), key)));
+        RemoteSegment entry = footer.createEntry(0);
+        if (entry.objectSizeBytes() != object.sizeBytes()) {
+            throw new CorruptDataException(
+                    "The object has sizeBytes=%d, expected %d".formatted(object.sizeBytes(), entry.objectSizeBytes()));
+        }
+        RetryingStore.awaitResult(SegmentCheck.checkContents(store, codec, footer));
+        return entry;
+    }
+
+    private synchronized void addSegment(PartitionId partitionId, RemoteSegment entry) {
+        segments.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(entry);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.controller.restore;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,47 @@
+package io.tierlog.server.operator;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.verify.BucketReport;
+import io.tierlog.tiering.verify.ChainReport;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers the requests of {@code tierlog verify}, so that the command needs no access to the store. Owned by a shard. */
+final class VerificationOperations {
+    private final ShardServices services;
+
+    VerificationOperations(ShardServices services) {
+        this.services = services;
+    }
+
+    CompletableFuture<ChainReport> verifyChain(OperatorRequest.VerifyChain request) {
+        if (request.topicId() == null) {
+            throw new RequestException(Errors.INVALID_REQUEST, "VerifyChain requires the field 'topicId'");
+        }
+        PartitionId partitionId = new PartitionId(request.topicId(), request.partitionIndex());
+        return services.getBroker()
+                .verifier()
+                .verifyChain(partitionId, request.startOffset(), request.limitOffset(), this::confirmImage);
+    }
+
+    CompletableFuture<BucketReport> inspectBucket(OperatorRequest.InspectBucket request) {
+        return services.getBroker()
+                .verifier()
+                .inspectBucket(services.getImage().clusterId(), request.continuationToken(), this::confirmImage)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Futures.unwrapCause(error) instanceof ObjectStoreException failure
+                                ? new RequestException(
+                                        Errors.KAFKA_STORAGE_ERROR, "Cannot list the bucket: " + failure.getMessage())
+                                : error));
+    }
+
+    /** Thread-safe. */
+    private CompletableFuture<MetadataImage> confirmImage() {
+        return Futures.startOn(services.getEventLoop(), services::confirmImage);
+    }
+}

@@ -1,0 +1,39 @@
+package io.tierlog.systemtests.recovery;
+
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.systemtests.harness.TestCluster;
+import io.tierlog.tiering.format.ObjectKeys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Records and objects for the tests of verify and restore. */
+final class RecoveryData {
+    private RecoveryData() {}
+
+    /** Returns distinct values of about 1 KB. */
+    static List<String> createValues(int firstIndex, int count) {
+        return IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> "%09d ".formatted(index).repeat(100))
+                .toList();
+    }
+
+    /** Returns the keys of all segment objects, by start offset. */
+    static List<String> listSegmentKeys(TestCluster cluster) throws IOException {
+        return cluster.listObjects("data/").stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .filter(key -> key.endsWith(".segment"))
+                .sorted(Comparator.comparingLong(
+                        key -> ObjectKeys.parseKey(key).upload().startOffset()))
+                .toList();
+    }
+
+    static void changeByte(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[20] ^= 1;
+        Files.write(file, content);
+    }
+}

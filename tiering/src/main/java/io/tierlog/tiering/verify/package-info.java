@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.verify;
+
+import org.jspecify.annotations.NullMarked;
