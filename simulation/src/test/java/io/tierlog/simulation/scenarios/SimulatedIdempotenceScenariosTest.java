@@ -1,0 +1,94 @@
+package io.tierlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.tierlog.broker.LogService;
+import io.tierlog.common.RequestException;
+import io.tierlog.simulation.client.TestRecords;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** A producer whose state expires on some replicas and not on others. */
+class SimulatedIdempotenceScenariosTest extends SimulatedScenarioFixture {
+    private static final Duration EXPIRATION = Duration.ofMinutes(2);
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void scenario28ExpiredProducer() {
+        cluster.getBrokers().forEach(broker -> broker.setProducerExpiration(EXPIRATION));
+        startCluster();
+        // A restart makes this follower check for expired producers at other times than the leader.
+        firstFollower.getNode().crash();
+        simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(1000, 9000)));
+        restartBroker(firstFollower);
+        cluster.waitUntilHealthy();
+
+        long producerId = history.allocateProducerId();
+        int sequence = 0;
+        int expiredCount = 0;
+        int acceptedCount = 0;
+        for (int idlePercent = 94; idlePercent <= 122; idlePercent += 2) {
+            long recordId = history.allocateRecordIds(1);
+            long endOffset = getLog(leader).getEndOffset();
+            Errors error = appendRecord(producerId, sequence, recordId);
+            if (error == Errors.UNKNOWN_PRODUCER_ID) {
+                // Like a client, the producer starts over under a new identity. The refused batch was not appended.
+                expiredCount++;
+                producerId = history.allocateProducerId();
+                sequence = 0;
+                error = appendRecord(producerId, sequence, recordId);
+            } else if (sequence > 0) {
+                acceptedCount++;
+            }
+            assertThat(error).isEqualTo(Errors.NONE);
+            assertThat(appendRecord(producerId, sequence++, recordId))
+                    .as("the retry")
+                    .isEqualTo(Errors.NONE);
+            cluster.getBrokers()
+                    .forEach(broker -> assertThat(getSyncedOffset(broker)).isEqualTo(endOffset + 1));
+            assertNever(
+                    "a follower left the ISR",
+                    EXPIRATION.multipliedBy(idlePercent).dividedBy(100),
+                    () -> getState().isr().size() < 3);
+        }
+        assertThat(acceptedCount).as("writes before the expiry").isGreaterThanOrEqualTo(3);
+        assertThat(expiredCount).as("writes after the expiry").isPositive();
+        verifyHistory();
+    }
+
+    private Errors appendRecord(long producerId, int sequence, long recordId) {
+        byte[] batch = TestRecords.createBatch(producerId, sequence, recordId, 1, new SplittableRandom(recordId));
+        return simulation.await(cluster.connectToBroker(getState().leaderId())
+                .callBroker(
+                        service -> {
+                            CompletableFuture<Errors> result = new CompletableFuture<>();
+                            service.appendBatch(
+                                    partitionId,
+                                    -1,
+                                    Unpooled.copiedBuffer(batch),
+                                    true,
+                                    1000,
+                                    new LogService.AppendCallback() {
+                                        @Override
+                                        public void onAppended(
+                                                long baseOffset,
+                                                long logAppendTimeMs,
+                                                long logStartOffset,
+                                                int throttleTimeMs) {
+                                            history.observeRecord(baseOffset, recordId);
+                                            result.complete(Errors.NONE);
+                                        }
+
+                                        @Override
+                                        public void onFailed(RequestException failure) {
+                                            result.complete(failure.getError());
+                                        }
+                                    });
+                            return result;
+                        },
+                        Duration.ofSeconds(2)));
+    }
+}

@@ -1,0 +1,142 @@
+package io.tierlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.simulatedio.SimulatedNetwork;
+import io.tierlog.simulatedio.SimulatedObjectStore;
+import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.client.InvariantChecker;
+import io.tierlog.simulation.client.PartitionHistory;
+import io.tierlog.simulation.client.SimulatedConsumer;
+import io.tierlog.simulation.client.SimulatedProducer;
+import io.tierlog.simulation.cluster.SimulatedBroker;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import io.tierlog.storage.ReplicaLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** One partition on three simulated brokers, under the invariant checker. Each repetition of a test is one seed. */
+abstract class SimulatedScenarioFixture {
+    static final int SEED_COUNT = 20;
+
+    SimulatedCluster cluster;
+    Simulation simulation;
+    SimulatedNetwork network;
+    SimulatedObjectStore store;
+    InvariantChecker checker;
+    PartitionId partitionId;
+    PartitionHistory history;
+    SimulatedProducer producer;
+
+    /** The replicas in the roles that they have after {@link #startCluster}. */
+    SimulatedBroker leader;
+
+    SimulatedBroker firstFollower;
+    SimulatedBroker secondFollower;
+
+    @BeforeEach
+    void createCluster(RepetitionInfo repetition) {
+        cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 3);
+        simulation = cluster.getSimulation();
+        network = simulation.getNetwork();
+        store = simulation.getObjectStore();
+        checker = new InvariantChecker(cluster);
+    }
+
+    void startCluster() {
+        cluster.startAllNodes();
+        cluster.waitUntilHealthy();
+        partitionId = cluster.createTopic("events", 1, Map.of("segment.bytes", "65536", "local.retention.ms", "1"))
+                .getFirst();
+        history = checker.getHistory(partitionId);
+        producer = new SimulatedProducer(cluster, history, true);
+        producer.produceBatches(5);
+        simulation.runFor(Duration.ofSeconds(1));
+        cluster.waitUntilHealthy();
+        leader = cluster.getBroker(getState().leaderId());
+        List<SimulatedBroker> followers = cluster.getBrokers().stream()
+                .filter(broker -> !broker.equals(leader))
+                .toList();
+        firstFollower = followers.getFirst();
+        secondFollower = followers.getLast();
+    }
+
+    PartitionState getState() {
+        return cluster.getPartition(partitionId).state();
+    }
+
+    RemoteLog getRemoteLog() {
+        return cluster.getPartition(partitionId).remoteLog();
+    }
+
+    /** Returns the remote log as {@code broker} knows it. */
+    RemoteLog getRemoteLog(SimulatedBroker broker) {
+        return broker.findReadyBroker()
+                .getLogServices()
+                .getFirst()
+                .getImage()
+                .getPartition(partitionId)
+                .remoteLog();
+    }
+
+    ReplicaLog getLog(SimulatedBroker broker) {
+        return Objects.requireNonNull(broker.findLog(partitionId));
+    }
+
+    long getSyncedOffset(SimulatedBroker broker) {
+        ReplicaLog log = broker.findLog(partitionId);
+        return log == null ? -1 : log.getSyncedPosition().endOffset();
+    }
+
+    boolean isIsrMember(SimulatedBroker broker) {
+        return getState().isr().contains(broker.getBrokerId());
+    }
+
+    void restartBroker(SimulatedBroker broker) {
+        broker.startBroker();
+        simulation.runUntil(() -> broker.findReadyBroker() != null);
+    }
+
+    /** Keeps the broker from syncing anything, while it still answers its peers and the controller. */
+    static void stallWal(SimulatedBroker broker) {
+        broker.getNode().stallWorkers(name -> name.startsWith("wal-"));
+    }
+
+    /** Runs for {@code duration}, and fails with {@code description} if {@code condition} holds after any event. */
+    void assertNever(String description, Duration duration, BooleanSupplier condition) {
+        assertThat(simulation.tryRunUntil(condition, duration))
+                .as("%s; state=%s", description, getState())
+                .isFalse();
+    }
+
+    /** Ends the faults, writes once more, and reads every record: from local files if they remain, and then from the store. */
+    void verifyHistory() {
+        network.healAll();
+        store.clearFaults();
+        cluster.getControllers().clearFaults();
+        cluster.startAllNodes();
+        cluster.waitUntilHealthy();
+        new SimulatedProducer(cluster, history, true).produceBatches(1);
+        readHistory();
+        cluster.flushPartition(partitionId, false);
+        simulation.runUntil(() -> cluster.getBrokers().stream()
+                .allMatch(broker ->
+                        getLog(broker).getStartOffset() == getRemoteLog().endOffset()));
+        readHistory();
+    }
+
+    void readHistory() {
+        SimulatedConsumer consumer = new SimulatedConsumer(cluster, checker, "audit", List.of(partitionId));
+        consumer.startConsuming();
+        simulation.runUntil(consumer::hasReadEverything);
+        consumer.stopConsuming();
+    }
+}

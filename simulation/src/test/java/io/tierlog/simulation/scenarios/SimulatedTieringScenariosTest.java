@@ -1,0 +1,135 @@
+package io.tierlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.broker.ReadSession;
+import io.tierlog.simulatedio.SimulatedNode;
+import io.tierlog.simulatedio.StoreCall;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** The tiering scenarios that depend on a lost controller message, or on waits of minutes. */
+class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
+    /** Longer than the grace period and the first sweeps of an aborted key. */
+    private static final Duration CLEANUP_DURATION = Duration.ofMinutes(3);
+
+    /** In even seeds the leader crashes before it learns the outcome; in odd ones it reconnects. */
+    @RepeatedTest(SEED_COUNT)
+    void scenario11UnknownCommitOutcomeApplied() {
+        String key = finishUploadWithCutLink(controller -> network.partitionOneWay(controller, leader.getNode()));
+        assertThat(getRemoteLog().endOffset()).isPositive();
+
+        dropControllerMessages();
+        assertThat(store.getBucket().getKeys()).contains(key);
+        assertThat(checker.findOrphans()).isEmpty();
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void scenario11UnknownCommitOutcomeNotApplied() {
+        finishUploadWithCutLink(controller -> network.partitionOneWay(leader.getNode(), controller));
+        assertThat(getRemoteLog().endOffset()).isZero();
+
+        dropControllerMessages();
+        assertThat(getRemoteLog().endOffset()).isPositive();
+        assertThat(checker.findOrphans()).isEmpty();
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void scenario15MetadataUnavailableAtStartUp() {
+        startCluster();
+        while (getRemoteLog().pages().isEmpty()) {
+            producer.produceBatches(3);
+            cluster.flushPartition(partitionId, false);
+        }
+        simulation.runFor(CLEANUP_DURATION);
+        store.setOutage(true);
+        producer.produceBatches(10);
+        long remoteEndOffset = getRemoteLog().endOffset();
+        Set<String> keys = Set.copyOf(store.getBucket().getKeys());
+
+        // Remote metadata is in the metadata log and in manifest pages. First both are unavailable, then the pages.
+        cluster.getControllers().getQuorum().setAvailable(false);
+        cluster.getBrokers().forEach(broker -> broker.getNode().crash());
+        cluster.startAllNodes();
+        simulation.runFor(Duration.ofMinutes(5));
+        cluster.getControllers().getQuorum().setAvailable(true);
+        cluster.waitUntilHealthy();
+        simulation.runFor(Duration.ofSeconds(30));
+
+        long getCountBefore = store.getCallCount(StoreCall.Operation.GET);
+        Duration maxWait = Duration.ofSeconds(1);
+        int fetchCount = 120;
+        for (int index = 0; index < fetchCount; index++) {
+            long startNanos = simulation.getNowNanos();
+            assertThat(fetchFromStart(maxWait))
+                    .allMatch(read ->
+                            read.error() == Errors.NONE && !read.records().isReadable());
+            assertThat(simulation.getNowNanos() - startNanos).isGreaterThanOrEqualTo(maxWait.toNanos());
+        }
+        assertThat(store.getCallCount(StoreCall.Operation.GET) - getCountBefore).isBetween(1L, 10L * fetchCount);
+        assertThat(store.getBucket().getKeys()).containsAll(keys);
+        cluster.getBrokers()
+                .forEach(broker -> assertThat(getLog(broker).getStartOffset()).isEqualTo(remoteEndOffset));
+
+        store.setOutage(false);
+        simulation.runUntil(() -> getRemoteLog().endOffset() == history.getReportedLatestOffset());
+        verifyHistory();
+    }
+
+    /** Lets one upload complete after {@code cutLink} has run for each controller, and returns its key. */
+    private String finishUploadWithCutLink(Consumer<SimulatedNode> cutLink) {
+        startCluster();
+        store.holdCalls(call -> call.key().endsWith(".segment")
+                && (call.operation() == StoreCall.Operation.PUT
+                        || call.operation() == StoreCall.Operation.COMPLETE_MULTIPART));
+        cluster.connectToBroker(leader.getBrokerId())
+                .callBroker(service -> service.flushPartition(partitionId, false, 1000), Duration.ofSeconds(2));
+        simulation.runUntil(() -> store.getHeldCallCount() > 0);
+        cluster.getControllers().getNodes().forEach(cutLink);
+        store.releaseCalls();
+        simulation.runFor(Duration.ofMillis(300));
+
+        assertThat(getRemoteLog(leader).endOffset()).isZero();
+        assertThat(getLog(leader).getStartOffset()).isZero();
+        return store.getBucket().getKeys().stream()
+                .filter(key -> key.endsWith(".segment"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void dropControllerMessages() {
+        cluster.getControllers()
+                .getNodes()
+                .forEach(controller -> network.resetConnections(leader.getNode(), controller));
+        if (simulation.getSeed() % 2 == 0) {
+            leader.getNode().losePower();
+        }
+        network.healAll();
+        simulation.runFor(CLEANUP_DURATION);
+    }
+
+    private List<ReadSession.PartitionRead> fetchFromStart(Duration maxWait) {
+        return simulation.await(cluster.connectToBroker(getState().leaderId())
+                .callBroker(
+                        service -> {
+                            CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();
+                            ReadSession session = service.openReadSession("replay");
+                            session.updatePartition(partitionId, 0, -1, -1, 1 << 20);
+                            session.fetchRecords(
+                                    new ReadSession.FetchOptions(1, 1 << 20, (int) maxWait.toMillis(), false, ""),
+                                    result -> {
+                                        session.close();
+                                        reads.complete(result);
+                                    });
+                            return reads;
+                        },
+                        maxWait.plusSeconds(5)));
+    }
+}
