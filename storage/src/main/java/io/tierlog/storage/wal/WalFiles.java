@@ -64,7 +64,10 @@ public final class WalFiles implements Closeable {
     /** Durably creates the missing files from the one with {@code startPosition} to the one with {@code lastPosition}. */
     public synchronized void reserveFiles(long startPosition, long lastPosition) throws IOException {
         for (long number = startPosition / fileBytes; number <= lastPosition / fileBytes; number++) {
-            if (fileNumbers.add(number)) {
+            // A spare file holds no data, so a short one is replaced now rather than reported as damage by a later
+            // start.
+            boolean isSpare = number > Math.max(reservedNumber, startPosition / fileBytes);
+            if (fileNumbers.add(number) || (isSpare && disk.getFileSize(getPath(number)) != fileBytes)) {
                 createFile(number);
             }
         }
