@@ -1,6 +1,8 @@
 package io.tierlog.benchmark.compare;
 
+import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultProxyClient;
+import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.localstore.proxy.ProxyStatistics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,6 +59,10 @@ record BenchmarkStore(URI endpoint, List<ProcessHandle> processes) {
         workspace.waitForPort("minio", minio, minioPort);
         workspace.waitForPort("store-proxy", proxy, proxyPort);
         return new BenchmarkStore(URI.create("http://127.0.0.1:" + proxyPort), List.of(minio, proxy));
+    }
+
+    void startOutage() throws IOException {
+        new FaultProxyClient(endpoint).setRules(List.of(FaultRule.injectFault(Fault.RESET)));
     }
 
     ProxyStatistics.Traffic getTraffic() {

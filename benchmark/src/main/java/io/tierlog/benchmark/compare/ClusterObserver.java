@@ -6,6 +6,8 @@ import io.tierlog.benchmark.measure.LoadResult;
 import io.tierlog.benchmark.replay.ReplayConfig;
 import io.tierlog.benchmark.run.StepObserver;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +26,6 @@ import org.slf4j.LoggerFactory;
 
 /** Measures the cluster's resources during each step, and injects the fault. Owned by the workload's thread. */
 final class ClusterObserver implements StepObserver, AutoCloseable {
-    static final int FAULT_DELAY_SECONDS = 5;
     private static final Logger LOG = LoggerFactory.getLogger(ClusterObserver.class);
     private static final int FAULT_BROKER_ID = 2;
     private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(3);
@@ -36,11 +37,14 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
     private final BenchmarkStore store;
     private final LoadConfig load;
     private final ReplayConfig replay;
-    private final BrokerFault fault;
+    private final ClusterFault fault;
+    private final int faultDelaySeconds;
+    private final LeaderMonitor leaders;
     private final ExecutorService faultThread =
             Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
     private Future<Map<String, Double>> faultMetrics = CompletableFuture.completedFuture(Map.of());
     private @Nullable ResourceMonitor monitor;
+    private double initialEpochSum;
 
     ClusterObserver(
             Workspace workspace,
@@ -49,19 +53,24 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
             BenchmarkStore store,
             LoadConfig load,
             ReplayConfig replay,
-            BrokerFault fault) {
+            ComparisonConfig config) {
         this.workspace = workspace;
         this.layout = layout;
         this.cluster = cluster;
         this.store = store;
         this.load = load;
         this.replay = replay;
-        this.fault = fault;
+        fault = config.getFault(load.getWorkload());
+        faultDelaySeconds = config.faultDelaySeconds;
+        // Broker 1 never gets the fault.
+        leaders = new LeaderMonitor(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), workspace.basePort), load.getTopic());
     }
 
     @Override
     public void beginMeasurement() {
-        if (fault != BrokerFault.NONE) {
+        initialEpochSum = leaders.sumLeaderEpochs();
+        if (fault != ClusterFault.NONE) {
             faultMetrics = faultThread.submit(this::injectFault);
         }
         monitor = new ResourceMonitor(cluster, store);
@@ -74,6 +83,7 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
             Map<String, Double> metrics =
                     new LinkedHashMap<>(ending.computeMetrics(result, replay.getJobCount(load) > 0));
             metrics.putAll(faultMetrics.get());
+            metrics.put("leader changes", leaders.sumLeaderEpochs() - initialEpochSum);
             // A broker that crashed by itself must not go unnoticed behind a good result.
             metrics.put("live brokers", (double)
                     cluster.getBrokers().stream().filter(ProcessHandle::isAlive).count());
@@ -84,13 +94,21 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
     }
 
     private Map<String, Double> injectFault() throws IOException, InterruptedException {
-        TimeUnit.SECONDS.sleep(FAULT_DELAY_SECONDS);
+        TimeUnit.SECONDS.sleep(faultDelaySeconds);
+        if (fault == ClusterFault.OUTAGE) {
+            LOG.info("Starting the store outage");
+            store.startOutage();
+            return Map.of();
+        }
         ProcessHandle broker = cluster.getBrokers().get(FAULT_BROKER_ID - 1);
-        String signal = fault == BrokerFault.REBUILD ? "KILL" : fault.name();
+        String signal = fault == ClusterFault.REBUILD ? "KILL" : fault.name();
         LOG.info("Sending SIG{} to broker {}", signal, FAULT_BROKER_ID);
+        long signalNanos = System.nanoTime();
         workspace.runCommand(
                 "signal", layout.generatorCpus(), List.of("sh", "-c", "kill -s " + signal + " " + broker.pid()));
-        return fault == BrokerFault.REBUILD ? Map.of("rebuild seconds", rebuildBroker(broker)) : Map.of();
+        return fault == ClusterFault.REBUILD
+                ? Map.of("rebuild seconds", rebuildBroker(broker))
+                : Map.of("new leaders ms", leaders.waitForNewLeaders(FAULT_BROKER_ID, signalNanos));
     }
 
     /** Returns the time from the erasure until every ISR is complete, or infinity after the timeout. */

@@ -32,7 +32,7 @@ public final class Comparison {
     private final LoadConfig load;
     private final ReplayConfig replay;
     private final MethodConfig method;
-    private final BrokerFault fault;
+    private final ClusterFault fault;
     /** The Kafka peer's project, or a Tierlog checkout, by system name. */
     private final Map<String, Path> systemDirectories = new LinkedHashMap<>();
 
@@ -49,15 +49,16 @@ public final class Comparison {
         fault = config.getFault(load.getWorkload());
         config.systems.forEach(this::addSystem);
         LoadConfig.requireRange("repeats", config.repeatCount, 1, 100);
+        LoadConfig.requireRange("fault-delay-seconds", config.faultDelaySeconds, 0, 86_400);
         LoadConfig.requireRange("broker-cores", config.cpusPerBroker, 1, 64);
         if (!systemDirectories.keySet().containsAll(config.systemRates.keySet())) {
             throw new IllegalArgumentException("--system-rate names %s, but the systems are %s"
                     .formatted(config.systemRates.keySet(), systemDirectories.keySet()));
         }
-        if (fault != BrokerFault.NONE
-                && (method.hasSeveralSteps() || method.getDurationSeconds() <= ClusterObserver.FAULT_DELAY_SECONDS)) {
+        if (fault != ClusterFault.NONE
+                && (method.hasSeveralSteps() || method.getDurationSeconds() <= config.faultDelaySeconds)) {
             throw new IllegalArgumentException("fault=%s needs a single rate, and a duration above %d s"
-                    .formatted(fault, ClusterObserver.FAULT_DELAY_SECONDS));
+                    .formatted(fault, config.faultDelaySeconds));
         }
     }
 
@@ -116,7 +117,7 @@ public final class Comparison {
     private void configureLoad() {
         // The store is in memory, so it cannot keep a whole run.
         load.setDefaultTopicConfig("retention.ms", "60000");
-        if (fault == BrokerFault.STOP) {
+        if (fault == ClusterFault.STOP) {
             // A stock client waits for request.timeout.ms on a frozen broker, whatever the cluster does.
             Map.of(
                             "request.timeout.ms",
@@ -151,9 +152,9 @@ public final class Comparison {
                     .collect(Collectors.joining(",")));
             LOG.info("bootstrapServers={}, brokerPids={}", load.getBootstrapServers(), cluster.getBrokers());
             try (ClusterObserver observer =
-                    new ClusterObserver(workspace, layout, cluster, store, load, replay, fault)) {
+                    new ClusterObserver(workspace, layout, cluster, store, load, replay, config)) {
                 RunResult run = new WorkloadRunner(load, replay, method, observer).runWorkload(name, Instant.now());
-                return fault == BrokerFault.NONE
+                return fault == ClusterFault.NONE
                         ? run
                         : new RunResult(name, run.workload() + " " + fault, run.search(), run.steps());
             }

@@ -33,9 +33,14 @@ public final class ComparisonConfig {
     @Option(
             names = "--fault",
             description =
-                    "One of ${COMPLETION-CANDIDATES}, for one broker, 5 s into the measurement. Default: KILL for failover, REBUILD for replay-rebuild.")
+                    "One of ${COMPLETION-CANDIDATES}: OUTAGE for the store, the others for one broker. Default: KILL for failover, REBUILD for replay-rebuild.")
     @Nullable
-    BrokerFault fault;
+    ClusterFault fault;
+
+    @Option(
+            names = "--fault-delay-seconds",
+            description = "From the start of the measurement. Default: ${DEFAULT-VALUE}.")
+    int faultDelaySeconds = 5;
 
     @Option(names = "--store-latency-ms", description = "Default: ${DEFAULT-VALUE}.")
     int storeLatencyMs = 30;
@@ -55,11 +60,11 @@ public final class ComparisonConfig {
     @Option(names = "--store-directory", description = "A tmpfs for MinIO. Default: ${DEFAULT-VALUE}.")
     Path storeDirectory = Path.of("/dev/shm");
 
-    BrokerFault getFault(Workload workload) {
-        BrokerFault defaultFault = switch (workload) {
-            case FAILOVER -> BrokerFault.KILL;
-            case REPLAY_REBUILD -> BrokerFault.REBUILD;
-            default -> BrokerFault.NONE;
+    ClusterFault getFault(Workload workload) {
+        ClusterFault defaultFault = switch (workload) {
+            case FAILOVER -> ClusterFault.KILL;
+            case REPLAY_REBUILD -> ClusterFault.REBUILD;
+            default -> ClusterFault.NONE;
         };
         return Objects.requireNonNullElse(fault, defaultFault);
     }

@@ -43,11 +43,14 @@ final class ResourceMonitor implements AutoCloseable {
         }
     }
 
+    private static final double MIN_REPORTED_POOL_FRACTION = 0.03;
+
     private final Cluster cluster;
     private final BenchmarkStore store;
     private final CpuCounter brokerCpu;
     private final CpuCounter controllerCpu;
     private final CpuCounter storeCpu;
+    private final ThreadCpuCounter brokerThreadCpu;
     private final double initialBusySeconds = ProcFiles.readBusyCpuSeconds();
     private final ProxyStatistics.Traffic initialTraffic;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
@@ -61,6 +64,7 @@ final class ResourceMonitor implements AutoCloseable {
         brokerCpu = new CpuCounter(cluster::getBrokers);
         controllerCpu = new CpuCounter(cluster::getControllers);
         storeCpu = new CpuCounter(store::processes);
+        brokerThreadCpu = new ThreadCpuCounter(cluster.getBrokers());
         initialTraffic = store.getTraffic();
         sampler.scheduleAtFixedRate(this::sampleProcesses, 0, 1, TimeUnit.SECONDS);
     }
@@ -78,6 +82,11 @@ final class ResourceMonitor implements AutoCloseable {
         metrics.put("broker CPU-s/GB", brokerSeconds / gigabytes);
         metrics.put("controller CPU-s/GB", controllerSeconds / gigabytes);
         metrics.put("broker cores", brokerSeconds / seconds);
+        brokerThreadCpu.sampleSecondsByPool().forEach((pool, poolSeconds) -> {
+            if (poolSeconds >= MIN_REPORTED_POOL_FRACTION * brokerSeconds) {
+                metrics.put(pool + " thread cores", poolSeconds / seconds);
+            }
+        });
         metrics.put("store cores", storeSeconds / seconds);
         metrics.put("other cores", Math.max(0, otherSeconds / seconds - load.generatorCores()));
         metrics.put("broker RSS MB", brokerResidentBytes / 1e6);

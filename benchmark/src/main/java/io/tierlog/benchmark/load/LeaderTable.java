@@ -1,12 +1,7 @@
 package io.tierlog.benchmark.load;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +11,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
@@ -30,9 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderTable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTable.class);
-    private static final short METADATA_VERSION = 12;
-    private static final int METADATA_TIMEOUT_MS = 1000;
-    private static final int MAX_RESPONSE_BYTES = 64 << 20;
     private static final Duration REFRESH_BACKOFF = Duration.ofMillis(100);
 
     record Leader(int epoch, InetSocketAddress address) {}
@@ -84,7 +75,7 @@ final class LeaderTable {
                         .toList();
                 InetSocketAddress address = addresses.get(attempt % addresses.size());
                 try {
-                    applyMetadata(fetchMetadata(address));
+                    applyMetadata(MetadataProbe.fetchMetadata(address, topic));
                 } catch (IOException e) {
                     LOG.debug("Metadata request to {} failed", address, e);
                     requestRefresh();
@@ -94,32 +85,6 @@ final class LeaderTable {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-        }
-    }
-
-    private MetadataResponseData fetchMetadata(InetSocketAddress address) throws IOException {
-        MetadataRequestData request = new MetadataRequestData()
-                .setAllowAutoTopicCreation(false)
-                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
-        try (Socket socket = new Socket()) {
-            socket.connect(address, METADATA_TIMEOUT_MS);
-            socket.setSoTimeout(METADATA_TIMEOUT_MS);
-            ByteBuf frame = FleetProtocol.encodeRequest(UnpooledByteBufAllocator.DEFAULT, request, METADATA_VERSION, 0);
-            try {
-                frame.readBytes(socket.getOutputStream(), frame.readableBytes());
-            } finally {
-                frame.release();
-            }
-            DataInputStream input = new DataInputStream(socket.getInputStream());
-            int size = input.readInt();
-            if (size < 0 || size > MAX_RESPONSE_BYTES) {
-                throw new IOException(
-                        "Metadata response size=%d is outside [0, %d]".formatted(size, MAX_RESPONSE_BYTES));
-            }
-            byte[] response = new byte[size];
-            input.readFully(response);
-            return FleetProtocol.decodeResponse(
-                    ByteBuffer.wrap(response), new MetadataResponseData(), METADATA_VERSION, 0);
         }
     }
 

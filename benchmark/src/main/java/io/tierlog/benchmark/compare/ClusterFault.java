@@ -1,12 +1,14 @@
 package io.tierlog.benchmark.compare;
 
-/** What happens to one broker during the measurement. */
-enum BrokerFault {
+/** What happens to one broker, or to the store, during the measurement. */
+enum ClusterFault {
     NONE,
     KILL,
     TERM,
     /** SIGSTOP. The broker stays frozen until the run ends. */
     STOP,
     /** SIGKILL, and then a start with an erased disk. */
-    REBUILD
+    REBUILD,
+    /** The store resets every request until the run ends. */
+    OUTAGE
 }

@@ -1,0 +1,61 @@
+package io.tierlog.benchmark.compare;
+
+import io.tierlog.benchmark.load.MetadataProbe;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Observes the leaders of one topic, as one broker reports them to clients. Thread-safe. */
+final class LeaderMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderMonitor.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(60);
+
+    private final InetSocketAddress brokerAddress;
+    private final String topic;
+
+    LeaderMonitor(InetSocketAddress brokerAddress, String topic) {
+        this.brokerAddress = brokerAddress;
+        this.topic = topic;
+    }
+
+    /** Returns a sum that each election increases, or NaN if the broker does not answer. */
+    double sumLeaderEpochs() {
+        return fetchPartitions()
+                .map(partitions -> partitions.stream()
+                        .mapToDouble(MetadataResponsePartition::leaderEpoch)
+                        .sum())
+                .orElse(Double.NaN);
+    }
+
+    /** Returns the milliseconds from {@code startNanos} until other brokers lead every partition; infinity after the timeout. */
+    double waitForNewLeaders(int failedBrokerId, long startNanos) throws InterruptedException {
+        while (System.nanoTime() - startNanos < FAILOVER_TIMEOUT.toNanos()) {
+            if (fetchPartitions()
+                    .filter(partitions -> partitions.stream()
+                            .allMatch(partition -> partition.leaderId() >= 0 && partition.leaderId() != failedBrokerId))
+                    .isPresent()) {
+                return (System.nanoTime() - startNanos) / 1e6;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
+    private Optional<List<MetadataResponsePartition>> fetchPartitions() {
+        try {
+            return MetadataProbe.fetchMetadata(brokerAddress, topic).topics().stream()
+                    .map(description -> description.partitions())
+                    .filter(partitions -> !partitions.isEmpty())
+                    .findFirst();
+        } catch (IOException e) {
+            LOG.warn("The Metadata request to {} failed: {}", brokerAddress, e.toString());
+            return Optional.empty();
+        }
+    }
+}
