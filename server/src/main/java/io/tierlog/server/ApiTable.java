@@ -1,6 +1,5 @@
 package io.tierlog.server;
 
-import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.server.admin.AlterConfigsHandler;
 import io.tierlog.server.admin.AlterPartitionReassignmentsHandler;
@@ -33,11 +32,10 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.jspecify.annotations.Nullable;
 
 /** The request types of one shard and their handlers. What is registered here is advertised, in all stable versions. */
 final class ApiTable {
@@ -73,14 +71,10 @@ final class ApiTable {
         registerHandler(ApiKeys.DESCRIBE_LOG_DIRS, new DescribeLogDirsHandler(services));
     }
 
-    /** Returns the handler of a request type; that of an unsupported type or version refuses the request. */
-    ApiHandler<AbstractRequest> getHandler(ApiKeys apiKey, short version) {
-        ApiHandler<AbstractRequest> handler = handlers.get(apiKey);
-        if (handler != null && version <= apiKey.latestVersion(false)) {
-            return handler;
-        }
-        return (_, _) -> CompletableFuture.failedFuture(new RequestException(
-                Errors.UNSUPPORTED_VERSION, "Tierlog does not support %s version=%d".formatted(apiKey.name, version)));
+    /** Returns the handler of a request type, or null if the type or the version is not supported. */
+    @Nullable
+    ApiHandler<AbstractRequest> findHandler(ApiKeys apiKey, short version) {
+        return version <= apiKey.latestVersion(false) ? handlers.get(apiKey) : null;
     }
 
     ApiVersionsHandler getApiVersionsHandler() {

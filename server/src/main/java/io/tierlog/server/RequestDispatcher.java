@@ -2,7 +2,9 @@ package io.tierlog.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.FutureExchange;
 import io.tierlog.server.api.RequestContext;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 
@@ -58,18 +61,21 @@ final class RequestDispatcher implements RequestProcessor {
             return refuseVersion(connection, header);
         }
         AbstractRequest request = AbstractRequest.parseRequest(apiKey, version, new RequestReader(buffer)).request;
+        ApiHandler<AbstractRequest> handler = apiTable.findHandler(apiKey, version);
+        if (handler == null) {
+            RequestException refusal = new RequestException(
+                    Errors.UNSUPPORTED_VERSION,
+                    "Tierlog does not support %s version=%d".formatted(apiKey.name, version));
+            return createFixedExchange(connection, header, createErrorResponse(request, refusal), version);
+        }
         return new FutureExchange(
                 connection,
                 services.getEventLoop(),
                 header.correlationId(),
                 apiKey.responseHeaderVersion(version) >= 1,
-                () -> apiTable.getHandler(apiKey, version)
-                        .handleRequest(new RequestContext(header, connection), request)
+                () -> handler.handleRequest(new RequestContext(header, connection), request)
                         .thenApply(response -> createBody(response, version)),
-                refusal -> createBody(
-                        request.getErrorResponse(0, refusal.getError().exception(Failures.formatMessage(refusal)))
-                                .data(),
-                        version));
+                refusal -> createBody(createErrorResponse(request, refusal), version));
     }
 
     /** Only ApiVersions has a response that a client of an unknown version can read. */
@@ -78,15 +84,28 @@ final class RequestDispatcher implements RequestProcessor {
             throw new InvalidRequestException(
                     "%s version=%d is not supported".formatted(header.apiKey().name, header.apiVersion()));
         }
-        Consumer<ResponseWriter> body =
-                createBody(apiTable.getApiVersionsHandler().createResponse(Errors.UNSUPPORTED_VERSION), (short) 0);
+        return createFixedExchange(
+                connection, header, apiTable.getApiVersionsHandler().createResponse(Errors.UNSUPPORTED_VERSION), (short)
+                        0);
+    }
+
+    /** Encodes at once, so that a request from which the library derives no valid response counts as malformed. */
+    private Exchange createFixedExchange(
+            ClientConnection connection, RequestHeader header, ApiMessage response, short version) {
+        ByteBuffer encoded = MessageUtil.toByteBufferAccessor(response, version).buffer();
+        Consumer<ResponseWriter> body = writer -> writer.writeByteBuffer(encoded);
         return new FutureExchange(
                 connection,
                 services.getEventLoop(),
                 header.correlationId(),
-                false,
+                header.apiKey().responseHeaderVersion(version) >= 1,
                 () -> CompletableFuture.completedFuture(body),
                 _ -> body);
+    }
+
+    private static ApiMessage createErrorResponse(AbstractRequest request, RequestException refusal) {
+        return request.getErrorResponse(0, refusal.getError().exception(Failures.formatMessage(refusal)))
+                .data();
     }
 
     private static Consumer<ResponseWriter> createBody(ApiMessage response, short version) {

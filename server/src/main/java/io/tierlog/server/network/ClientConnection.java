@@ -170,9 +170,11 @@ public final class ClientConnection {
         }
     }
 
-    /** Returns the memory of an incomplete frame that began before {@code deadlineNanos}. */
+    /** Returns the memory of the input that has not become a request since {@code deadlineNanos}. */
     long getStalledInputBytes(long deadlineNanos) {
-        boolean waitsForServer = !exchanges.isEmpty() || throttled;
+        // Only a Produce request waits for the broker; a fetch waits for as long as its client chooses.
+        boolean waitsForServer =
+                throttled || (!exchanges.isEmpty() && exchanges.getFirst().allowsPipelining());
         return !waitsForServer && inputStartNanos - deadlineNanos < 0 ? chargedInputBytes : 0;
     }
 

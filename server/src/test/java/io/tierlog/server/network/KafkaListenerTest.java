@@ -157,6 +157,15 @@ class KafkaListenerTest {
     }
 
     @Test
+    void evictsAConnectionThatQueuesALargeFrameBehindAWaitingRequest() throws Exception {
+        Socket stalled = connect();
+        sendBytes(stalled, encodeFrame(OTHER, 1, SMALL), encodeFrame(PRODUCE, 2, new byte[3 << 20]));
+        Request waiting = server.takeRequest();
+        assertClosed(stalled);
+        waiting.respond(SMALL);
+    }
+
+    @Test
     void evictsAConnectionThatDoesNotReadALargeResponse() throws Exception {
         Socket stalled = connect();
         sendBytes(stalled, encodeFrame(OTHER, 1, SMALL), encodeFrame(OTHER, 2, SMALL));
