@@ -4,10 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.batch.BatchValidator;
+import io.tierlog.storage.batch.TimestampRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -63,10 +66,7 @@ final class ShardLogService implements LogService {
                         Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
             }
             useLogAppendTime = topic.config().useLogAppendTime();
-            validator.validateBatch(
-                    records,
-                    topic.config().maxMessageBytes(),
-                    useLogAppendTime ? shard.getContext().environment().clock().getWallClockMillis() : -1);
+            validateBatch(records, topic.config());
         } catch (RequestException e) {
             records.release();
             callback.onFailed(e);
@@ -82,6 +82,20 @@ final class ShardLogService implements LogService {
                         timeoutMs,
                         callback)
                 .submitAppend();
+    }
+
+    private void validateBatch(ByteBuf records, TopicConfig config) {
+        Clock clock = shard.getContext().environment().clock();
+        if (config.useLogAppendTime()) {
+            validator.validateBatch(
+                    records, config.maxMessageBytes(), clock.getWallClockMillis(), TimestampRange.UNLIMITED);
+        } else {
+            validator.validateBatch(
+                    records,
+                    config.maxMessageBytes(),
+                    BatchValidator.CREATE_TIME,
+                    TimestampRange.createRange(clock, config.timestampBeforeMaxMs(), config.timestampAfterMaxMs()));
+        }
     }
 
     @Override

@@ -21,9 +21,11 @@ public record TopicConfig(
         long localRetentionMs,
         long localRetentionBytes,
         int maxMessageBytes,
-        boolean useLogAppendTime) {
-    /** The upper limit of {@code max.message.bytes}. */
-    public static final int MAX_MESSAGE_BYTES_LIMIT = 32 << 20;
+        boolean useLogAppendTime,
+        long timestampBeforeMaxMs,
+        long timestampAfterMaxMs) {
+    /** The upper limit of {@code max.message.bytes}: the largest batch that a broker stores. */
+    public static final int MAX_MESSAGE_BYTES_LIMIT = 16 << 20;
 
     /**
      * Validates {@code settings} and applies the defaults.

@@ -57,6 +57,8 @@ final class TopicSettings {
                     STRING,
                     "CreateTime",
                     CaseInsensitiveValidString.in("CreateTime", LOG_APPEND_TIME)),
+            new Definition("message.timestamp.after.max.ms", LONG, UNLIMITED, atLeast(0)),
+            new Definition("message.timestamp.before.max.ms", LONG, UNLIMITED, atLeast(0)),
             // Any other value of these settings would request behavior that does not exist.
             defineFixedSetting("cleanup.policy", LIST, "delete", "compaction is not supported"),
             defineFixedSetting("remote.storage.enable", BOOLEAN, "true", "every topic is tiered"),
@@ -66,12 +68,13 @@ final class TopicSettings {
                     BOOLEAN,
                     "false",
                     "an unclean election loses acknowledged records"),
-            // These settings are accepted and have no effect.
-            new Definition(
+            defineFixedSetting(
                     "compression.type",
                     STRING,
                     "producer",
-                    CaseInsensitiveValidString.in("producer", "uncompressed", "gzip", "snappy", "lz4", "zstd")),
+                    "brokers do not recompress; set compression.type in the producer"),
+            // These settings have no effect. They tune a feature that is refused, or a mechanism that clients cannot
+            // observe.
             new Definition("compression.gzip.level", INT, "-1", between(-1, 9)),
             new Definition("compression.lz4.level", INT, "9", between(1, 17)),
             new Definition("compression.zstd.level", INT, "3", between(-131072, 22)),
@@ -86,8 +89,6 @@ final class TopicSettings {
             new Definition("min.compaction.lag.ms", LONG, "0", atLeast(0)),
             new Definition("min.cleanable.dirty.ratio", DOUBLE, "0.5", between(0, 1)),
             new Definition("message.downconversion.enable", BOOLEAN, "true", ANY_VALUE),
-            new Definition("message.timestamp.after.max.ms", LONG, UNLIMITED, atLeast(0)),
-            new Definition("message.timestamp.before.max.ms", LONG, UNLIMITED, atLeast(0)),
             new Definition("preallocate", BOOLEAN, "false", ANY_VALUE),
             new Definition("remote.log.delete.on.disable", BOOLEAN, "false", ANY_VALUE),
             new Definition("segment.index.bytes", INT, "10485760", atLeast(4)));
@@ -134,7 +135,9 @@ final class TopicSettings {
                 getLocalLimit("retention.ms"),
                 getLocalLimit("retention.bytes"),
                 (int) getNumber("max.message.bytes"),
-                getValue("message.timestamp.type").equalsIgnoreCase(LOG_APPEND_TIME));
+                getValue("message.timestamp.type").equalsIgnoreCase(LOG_APPEND_TIME),
+                getNumber("message.timestamp.before.max.ms"),
+                getNumber("message.timestamp.after.max.ms"));
     }
 
     private long getTotalLimit(String name) {

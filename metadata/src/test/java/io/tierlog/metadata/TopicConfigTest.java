@@ -29,7 +29,9 @@ class TopicConfigTest {
                         21_600_000,
                         -1,
                         1_048_588,
-                        false));
+                        false,
+                        Long.MAX_VALUE,
+                        Long.MAX_VALUE));
     }
 
     @Test
@@ -63,7 +65,9 @@ class TopicConfigTest {
         "unclean.leader.election.enable,true",
         "local.retention.ms,15552000001",
         "local.retention.ms,-1",
-        "max.message.bytes,33554433",
+        "max.message.bytes,16777217",
+        "compression.type,zstd",
+        "compression.type,uncompressed",
         "message.timestamp.type,Now"
     })
     void namesTheInvalidValue(String name, String value) {

@@ -35,7 +35,7 @@ public record ListenerConfig(
         long budgetBytes = memoryBytes / shardCount / 2;
         return new ListenerConfig(
                 maxConnections,
-                2 * TopicConfig.MAX_MESSAGE_BYTES_LIMIT,
+                4 * TopicConfig.MAX_MESSAGE_BYTES_LIMIT,
                 8 << 20,
                 1024,
                 16 << 20,

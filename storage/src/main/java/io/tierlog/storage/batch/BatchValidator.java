@@ -27,9 +27,11 @@ public final class BatchValidator {
      * timestamp and CRC in the buffer where they differ from the correct values.
      *
      * @param logAppendTimeMs the timestamp for all records, or {@link #CREATE_TIME}
+     * @param allowedTimestamps the limits for the timestamps that the producer has set
      * @throws RequestException with the error code for the producer
      */
-    public void validateBatch(ByteBuf records, int maxMessageBytes, long logAppendTimeMs) {
+    public void validateBatch(
+            ByteBuf records, int maxMessageBytes, long logAppendTimeMs, TimestampRange allowedTimestamps) {
         int index = records.readerIndex();
         checkFraming(records, index, maxMessageBytes);
         int actualCrc = computeCrc(records, index);
@@ -41,7 +43,7 @@ public final class BatchValidator {
         }
         checkAttributes(RecordBatches.getAttributes(records, index));
         checkProducer(records, index);
-        long maxTimestamp = checkRecords(records, index, maxMessageBytes);
+        long maxTimestamp = checkRecords(records, index, maxMessageBytes, allowedTimestamps);
         boolean isCreateTime = logAppendTimeMs == CREATE_TIME;
         setTimestamp(records, index, isCreateTime, isCreateTime ? maxTimestamp : logAppendTimeMs);
     }
@@ -104,7 +106,7 @@ public final class BatchValidator {
     }
 
     /** Returns the highest timestamp of the records. */
-    private long checkRecords(ByteBuf records, int index, int maxMessageBytes) {
+    private long checkRecords(ByteBuf records, int index, int maxMessageBytes, TimestampRange allowedTimestamps) {
         int recordCount = RecordBatches.getRecordCount(records, index);
         int lastOffsetDelta = RecordBatches.getLastOffsetDelta(records, index);
         if (recordCount <= 0 || lastOffsetDelta != recordCount - 1) {
@@ -115,7 +117,7 @@ public final class BatchValidator {
         try {
             try {
                 scanner.openBatch(records, index, maxRecordBytes);
-                return scanRecords(recordCount, RecordBatches.getBaseTimestamp(records, index));
+                return scanRecords(recordCount, RecordBatches.getBaseTimestamp(records, index), allowedTimestamps);
             } finally {
                 scanner.closeBatch();
             }
@@ -126,7 +128,7 @@ public final class BatchValidator {
         }
     }
 
-    private long scanRecords(int recordCount, long baseTimestamp) throws IOException {
+    private long scanRecords(int recordCount, long baseTimestamp, TimestampRange allowedTimestamps) throws IOException {
         long maxTimestamp = RecordBatches.NO_TIMESTAMP;
         for (int expectedDelta = 0; expectedDelta < recordCount; expectedDelta++) {
             scanner.readRecord();
@@ -134,7 +136,9 @@ public final class BatchValidator {
                 throw createInvalidRecord(
                         "A record has offsetDelta=%d, expected %d".formatted(scanner.getOffsetDelta(), expectedDelta));
             }
-            maxTimestamp = Math.max(maxTimestamp, baseTimestamp + scanner.getTimestampDelta());
+            long timestamp = baseTimestamp + scanner.getTimestampDelta();
+            allowedTimestamps.checkTimestamp(timestamp);
+            maxTimestamp = Math.max(maxTimestamp, timestamp);
         }
         if (scanner.hasRemainingBytes()) {
             throw createInvalidRecord("The batch has bytes after the last of recordCount=" + recordCount + " records");

@@ -30,18 +30,38 @@ class BatchValidatorTest {
         ByteBuf expected = createBatch(codec, 50_000, 5, 9, 2);
         ByteBuf batch =
                 Unpooled.buffer().writeZero(3).writeBytes(expected.duplicate()).skipBytes(3);
-        validator.validateBatch(batch, MAX_BYTES, BatchValidator.CREATE_TIME);
+        validator.validateBatch(batch, MAX_BYTES, BatchValidator.CREATE_TIME, TimestampRange.UNLIMITED);
         assertThat(batch).isEqualTo(expected);
 
         ByteBuf unset = TestBatches.updateCrc(expected.copy().setLong(RecordBatches.MAX_TIMESTAMP_INDEX, -1));
-        validator.validateBatch(unset, MAX_BYTES, BatchValidator.CREATE_TIME);
+        validator.validateBatch(unset, MAX_BYTES, BatchValidator.CREATE_TIME, TimestampRange.UNLIMITED);
         assertThat(unset).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesABatchWithAnyTimestampOutsideTheRange() {
+        TimestampRange range = new TimestampRange(5, 9);
+        validator.validateBatch(
+                createBatch(CompressionType.LZ4, 10, 5, 9), MAX_BYTES, BatchValidator.CREATE_TIME, range);
+        validator.validateBatch(
+                createBatch(CompressionType.LZ4, 10, RecordBatches.NO_TIMESTAMP),
+                MAX_BYTES,
+                BatchValidator.CREATE_TIME,
+                range);
+        for (long timestamp : new long[] {4, 10}) {
+            ByteBuf batch = createBatch(CompressionType.LZ4, 10, 6, timestamp, 7);
+            assertThatExceptionOfType(RequestException.class)
+                    .isThrownBy(() -> validator.validateBatch(batch, MAX_BYTES, BatchValidator.CREATE_TIME, range))
+                    .withMessageContaining("timestamp=" + timestamp)
+                    .extracting(RequestException::getError)
+                    .isEqualTo(Errors.INVALID_TIMESTAMP);
+        }
     }
 
     @Test
     void appliesLogAppendTime() {
         ByteBuf batch = createBatch(CompressionType.LZ4, 10, 5, 9);
-        validator.validateBatch(batch, MAX_BYTES, 777);
+        validator.validateBatch(batch, MAX_BYTES, 777, TimestampRange.UNLIMITED);
         RecordBatch decoded = decodeBatch(batch);
         decoded.ensureValid();
         assertThat(decoded.timestampType()).isEqualTo(TimestampType.LOG_APPEND_TIME);
@@ -97,7 +117,8 @@ class BatchValidatorTest {
                 batch.writerIndex(random.nextInt(22, batch.writerIndex())).setInt(8, batch.writerIndex() - 12);
             }
             try {
-                validator.validateBatch(TestBatches.updateCrc(batch), MAX_BYTES, BatchValidator.CREATE_TIME);
+                validator.validateBatch(
+                        TestBatches.updateCrc(batch), MAX_BYTES, BatchValidator.CREATE_TIME, TimestampRange.UNLIMITED);
             } catch (RequestException _) {
                 return;
             }
@@ -126,7 +147,8 @@ class BatchValidatorTest {
 
     private void assertRefused(ByteBuf batch, Errors expectedError, String expectedText) {
         assertThatExceptionOfType(RequestException.class)
-                .isThrownBy(() -> validator.validateBatch(batch, MAX_BYTES, BatchValidator.CREATE_TIME))
+                .isThrownBy(() ->
+                        validator.validateBatch(batch, MAX_BYTES, BatchValidator.CREATE_TIME, TimestampRange.UNLIMITED))
                 .withMessageContaining(expectedText)
                 .extracting(RequestException::getError)
                 .isEqualTo(expectedError);

@@ -68,7 +68,7 @@ class RecordBatchesTest {
     @Test
     void givesEveryRecordTheLogAppendTime() throws IOException {
         ByteBuf batch = TestBatches.createBatch(Compression.NONE, -1, -1, -1, new byte[1], 5, 900, 7);
-        new BatchValidator().validateBatch(batch, 1000, 100);
+        new BatchValidator().validateBatch(batch, 1000, 100, TimestampRange.UNLIMITED);
         RecordBatches.assignPosition(batch, 0, 0, EPOCH);
         assertThat(TimestampSearch.findTimestamp(batch, 50, new OffsetRange(2, 3)))
                 .isEqualTo(new TimestampMatch(2, 100, EPOCH));
