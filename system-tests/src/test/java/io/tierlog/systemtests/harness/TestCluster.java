@@ -57,7 +57,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     public static final String SECRET_ACCESS_KEY = "tierlog-test-secret";
 
     /** Small, quickly starting JVMs, so that many clusters fit on one machine. */
-    static final Map<String, String> NODE_ENVIRONMENT = Map.of(
+    public static final Map<String, String> NODE_ENVIRONMENT = Map.of(
             JvmOptions.BROKER_MEMORY_VARIABLE,
             "1024",
             JvmOptions.EXTRA_OPTIONS_VARIABLE,

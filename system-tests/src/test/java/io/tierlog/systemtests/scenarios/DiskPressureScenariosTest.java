@@ -1,0 +1,167 @@
+package io.tierlog.systemtests.scenarios;
+
+import static io.tierlog.systemtests.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import java.io.File;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Brokers whose disks fill because uploads are slow or impossible. */
+class DiskPressureScenariosTest extends ScenarioFixture {
+    private static final long CAPACITY_BYTES = 32 << 20;
+    private static final int PARTITION_COUNT = 4;
+    private static final int RECORDS_PER_SECOND = 6000;
+
+    private List<TopicPartition> partitions;
+    private BackgroundTask diskMonitor;
+
+    @BeforeEach
+    void startSmallBrokers() throws Exception {
+        cluster.setNodeSetting("local.capacity.bytes", String.valueOf(CAPACITY_BYTES));
+        partitions = startWithTopic(PARTITION_COUNT, Map.of("segment.bytes", "524288", "local.retention.ms", "1"));
+        traffic.produceRecords(partitions, 500);
+        flushAndEvict(TOPIC);
+        diskMonitor = traffic.startTask(() -> {
+            for (NodeName broker : view.listBrokers()) {
+                assertThat(measureDataBytes(broker)).as("bytes on %s", broker).isLessThanOrEqualTo(CAPACITY_BYTES);
+                assertOnlyUploadedRecordsEvicted(broker);
+            }
+        });
+    }
+
+    @Test
+    void scenario29DiskFull() throws Exception {
+        long remoteEndOffset = history.getEndOffset(PARTITION);
+        view.killNodes(NodeName.STORE);
+        // These writers ignore throttling, so only the refusal protects the disks.
+        Set<Errors> errors = ConcurrentHashMap.newKeySet();
+        List<BackgroundTask> writers = partitions.stream()
+                .map(partition -> traffic.startTask(
+                        () -> errors.add(traffic.sendBatch(view.findLeader(partition), partition, 100))))
+                .toList();
+        waitForRefusal();
+        for (BackgroundTask writer : writers) {
+            writer.waitForSteps(20);
+            writer.stop();
+        }
+        assertThat(errors).contains(Errors.NONE, Errors.KAFKA_STORAGE_ERROR);
+        for (NodeName broker : view.listBrokers()) {
+            assertThat(measureDataBytes(broker)).isGreaterThan(CAPACITY_BYTES / 2);
+        }
+        traffic.readRecords(RecordingClients.createPositions(partitions, remoteEndOffset));
+
+        cluster.startNodes(NodeName.STORE);
+        traffic.produceRecords(partitions, 100);
+        waitForDrainedBacklog();
+        diskMonitor.stop();
+        verifyHistory();
+    }
+
+    @Test
+    void throttlesAndThenRefusesProducersWhenUploadsFallBehind() throws Exception {
+        double storedRatio =
+                view.sumMetric("tiering_stored_bytes_total") / view.sumMetric("tiering_uploaded_bytes_total");
+        bucket.setRules(
+                FaultRule.limitUploads((long) (0.8 * RECORDS_PER_SECOND * RecordHistory.VALUE_BYTES * storedRatio)));
+        BackgroundTask consumer = traffic.startConsumer(partitions);
+        KafkaProducer<String, String> stockProducer = traffic.createProducer(Map.of("batch.size", 65_536));
+        BackgroundTask producer = startPacedProducer(stockProducer);
+
+        waitUntil(
+                "the producer is throttled",
+                () -> stockProducer.metrics().entrySet().stream()
+                        .anyMatch(metric -> metric.getKey().name().equals("produce-throttle-time-max")
+                                && (double) metric.getValue().metricValue() > 0));
+        producer.waitForSteps(10);
+
+        bucket.setRules(FaultRule.injectFault(Fault.RESET));
+        waitForRefusal();
+        Map<TopicPartition, Long> localStartOffsets = new HashMap<>();
+        for (TopicPartition partition : partitions) {
+            localStartOffsets.put(partition, view.describePartition(partition).remoteEndOffset());
+            assertThat(localStartOffsets.get(partition)).isLessThan(history.getEndOffset(partition));
+        }
+        traffic.readRecords(localStartOffsets);
+
+        bucket.clearRules();
+        producer.waitForSteps(10);
+        producer.stop();
+        waitForDrainedBacklog();
+        consumer.stop();
+        diskMonitor.stop();
+        verifyHistory();
+    }
+
+    /** Starts to write {@link #RECORDS_PER_SECOND}; it does not make up for the time that it is throttled. */
+    private BackgroundTask startPacedProducer(KafkaProducer<String, String> producer) {
+        int stepsPerSecond = 5;
+        return cluster.addResource(new BackgroundTask(
+                Duration.ZERO,
+                () -> {
+                    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1) / stepsPerSecond;
+                    traffic.produceRecords(producer, partitions, RECORDS_PER_SECOND / stepsPerSecond / PARTITION_COUNT);
+                    TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
+                },
+                () -> {}));
+    }
+
+    private void waitForRefusal() throws Exception {
+        waitUntil(
+                "writes are refused",
+                () -> view.sumMetric("tiering_refused_writes_total") > 0
+                        && traffic.sendBatch(view.findLeader(PARTITION), PARTITION, 1) == Errors.KAFKA_STORAGE_ERROR);
+    }
+
+    /** Waits until nothing but the open segments awaits upload. */
+    private void waitForDrainedBacklog() throws Exception {
+        for (NodeName broker : view.listBrokers()) {
+            waitUntil(
+                    broker + " has no backlog",
+                    () -> view.listReplicas(broker, TOPIC).stream()
+                            .allMatch(replica -> replica.backlogBytes() <= 524_288));
+        }
+    }
+
+    private void assertOnlyUploadedRecordsEvicted(NodeName broker) throws IOException, InterruptedException {
+        List<ReplicaStatus> replicas = view.listReplicas(broker, TOPIC);
+        List<PartitionEntry> states = view.describeTopic(broker, TOPIC).partitions();
+        for (ReplicaStatus replica : replicas) {
+            assertThat(replica.localStartOffset())
+                    .isLessThanOrEqualTo(
+                            states.get(replica.partitionId().index()).remoteEndOffset());
+        }
+    }
+
+    private long measureDataBytes(NodeName broker) {
+        return measureBytes(
+                cluster.getDirectory().getNode(broker).getDataDirectory().toFile());
+    }
+
+    /** Returns the size of a file or directory tree. A file that disappears meanwhile counts as empty. */
+    private static long measureBytes(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children)
+                        .mapToLong(DiskPressureScenariosTest::measureBytes)
+                        .sum();
+    }
+}
