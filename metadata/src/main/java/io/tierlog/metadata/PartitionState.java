@@ -17,6 +17,8 @@ import java.util.List;
  *     leader does not advance the high watermark beyond that offset
  * @param resetEpoch a leader whose last marker is below this epoch discards its log and starts at {@link
  *     RemoteLog#endOffset}; {@link LogPosition#NO_EPOCH} unless the partition has resumed from the remote history
+ * @param restoreReportCount 0, except from a restore until its first election. The ISR in the snapshot may be outdated, so
+ *     {@code eligibleReplicas} are then the surviving replicas, of which any this many include a complete one
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -31,7 +33,8 @@ public record PartitionState(
         int minIsrSize,
         boolean readOnly,
         boolean fullyUploaded,
-        int resetEpoch) {
+        int resetEpoch,
+        int restoreReportCount) {
     public static final int NO_LEADER = -1;
 
     /** The number of low bits of a leader epoch that count elections; the bits above them hold the generation. */

@@ -59,6 +59,7 @@ public final class SeedRun {
                 case 0 -> eraseDisksAfterFullStop();
                 case 1 -> eraseDisksAndRecover();
                 case 2 -> checkBucketCleanup();
+                case 3 -> restoreControllers();
                 default -> {}
             }
         } catch (AssertionError | RuntimeException e) {
@@ -180,14 +181,51 @@ public final class SeedRun {
         partitions.forEach(
                 partitionId -> new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(3));
         eraseAllBrokers();
-        simulation.runUntil(() -> partitions.stream()
+        recoverPartitions(partitions);
+    }
+
+    /** Loses the controllers and some broker disks, just after a replica has fallen behind. */
+    private void restoreControllers() {
+        // Only a snapshot knows the assignments, and it follows a reassignment within seconds.
+        simulation.runFor(Duration.ofSeconds(15));
+        cluster.chooseElement(cluster.getBrokers()).getNode().crash();
+        boolean toleratesCrash = partitions.stream()
+                .allMatch(
+                        partitionId -> cluster.getPartition(partitionId).state().minIsrSize() == 2);
+        for (PartitionId partitionId : toleratesCrash ? partitions : List.<PartitionId>of()) {
+            new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(random.nextInt(1, 60));
+        }
+        List<SimulatedBroker> erasedBrokers = cluster.getBrokers().stream()
+                .filter(broker -> random.nextInt(3) == 0)
+                .toList();
+        LOGGER.info(
+                "Restoring the controllers, without the disks of brokers {}",
+                erasedBrokers.stream().map(SimulatedBroker::getBrokerId).toList());
+        cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
+        erasedBrokers.forEach(broker -> broker.getNode().getDisk().erase());
+        cluster.getControllers().restoreFromBucket();
+        checker.acceptRestore();
+        cluster.startAllNodes();
+        recoverPartitions(partitions.stream()
+                .filter(partitionId -> erasedBrokers.stream()
+                                .filter(broker -> cluster.getPartition(partitionId)
+                                        .state()
+                                        .replicas()
+                                        .contains(broker.getBrokerId()))
+                                .count()
+                        >= 2)
+                .toList());
+    }
+
+    private void recoverPartitions(List<PartitionId> lostPartitions) {
+        simulation.runUntil(() -> lostPartitions.stream()
                 .allMatch(
                         partitionId -> cluster.getPartition(partitionId).state().readOnly()));
         // Responses from before the loss may still be on their way to consumers.
         simulation.runFor(Duration.ofSeconds(1));
-        partitions.forEach(checker::acceptTailLoss);
+        lostPartitions.forEach(checker::acceptTailLoss);
         readEverything();
-        for (PartitionId partitionId : partitions) {
+        for (PartitionId partitionId : lostPartitions) {
             while (cluster.getPartition(partitionId).remoteLog().gaps().isEmpty()) {
                 CompletableFuture<?> recovery =
                         cluster.sendToController(new ControllerRequest.RecoverPartition(partitionId));

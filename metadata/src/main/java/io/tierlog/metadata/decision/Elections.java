@@ -168,7 +168,9 @@ final class Elections {
             if (report == null) {
                 continue;
             }
-            if (lacksCommittedRecords(report.position(), state, change.getRemoteLog())) {
+            // After a restore, a replica that was merely behind still counts among the required reports.
+            if (state.restoreReportCount() == 0
+                    && lacksCommittedRecords(report.position(), state, change.getRemoteLog())) {
                 change.removeEligibility(brokerId);
             } else {
                 reports.add(report);
@@ -178,14 +180,20 @@ final class Elections {
         Predicate<ReportLog> isEligible = report -> eligibleReplicas.contains(report.brokerId());
         if (eligibleReplicas.isEmpty()
                 || reports.stream().filter(isEligible).count()
-                        < Math.min(REQUIRED_REPORT_COUNT, eligibleReplicas.size())) {
+                        < Math.max(
+                                state.restoreReportCount(), Math.min(REQUIRED_REPORT_COUNT, eligibleReplicas.size()))) {
             return;
         }
         // Among equal positions an eligible replica wins, and then the one that is first in the assignment.
         Comparator<ReportLog> ranking = Comparator.comparing(ReportLog::position)
                 .thenComparing(isEligible::test)
                 .thenComparingInt(report -> -state.replicas().indexOf(report.brokerId()));
-        change.electLeader(Collections.max(reports, ranking).brokerId());
+        ReportLog winner = Collections.max(reports, ranking);
+        if (lacksCommittedRecords(winner.position(), state, change.getRemoteLog())) {
+            eligibleReplicas.forEach(change::removeEligibility);
+        } else {
+            change.electLeader(winner.brokerId());
+        }
     }
 
     /** Returns the broker's report, if the broker is active and the report has the current leader and broker epochs. */

@@ -31,6 +31,7 @@ final class PartitionChange {
     private boolean readOnly;
     private boolean fullyUploaded;
     private int resetEpoch;
+    private int restoreReportCount;
 
     PartitionChange(PartitionId partitionId, Partition partition) {
         this.partitionId = partitionId;
@@ -48,6 +49,7 @@ final class PartitionChange {
         readOnly = state.readOnly();
         fullyUploaded = state.fullyUploaded();
         resetEpoch = state.resetEpoch();
+        restoreReportCount = state.restoreReportCount();
     }
 
     PartitionId getPartitionId() {
@@ -111,6 +113,11 @@ final class PartitionChange {
 
     /** Elects an ISR member, or, if the ISR is empty, a replica that becomes its only member. */
     void electLeader(int brokerId) {
+        if (restoreReportCount > 0) {
+            // The reports prove only that the winner is complete.
+            restoreReportCount = 0;
+            setEligibleReplicas(List.of());
+        }
         if (isr.isEmpty()) {
             setIsr(List.of(brokerId), minIsrSize);
         }
@@ -156,8 +163,8 @@ final class PartitionChange {
     }
 
     private void setEligibleReplicas(List<Integer> brokerIds) {
-        eligibleReplicas = brokerIds;
-        restartedReplicas = retainIds(brokerIds, restartedReplicas);
+        eligibleReplicas = brokerIds.size() < restoreReportCount ? List.of() : brokerIds;
+        restartedReplicas = retainIds(eligibleReplicas, restartedReplicas);
     }
 
     private PartitionState buildState(int partitionEpoch) {
@@ -174,6 +181,7 @@ final class PartitionChange {
                 minIsrSize,
                 readOnly,
                 fullyUploaded,
-                resetEpoch);
+                resetEpoch,
+                restoreReportCount);
     }
 }

@@ -1,8 +1,5 @@
 package io.tierlog.metadata.decision;
 
-import static io.tierlog.metadata.decision.BrokerIds.concatenateLists;
-import static io.tierlog.metadata.decision.BrokerIds.retainIds;
-
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DeletionQueue;
@@ -36,8 +33,8 @@ public final class Restoration {
     private Restoration() {}
 
     /**
-     * Returns the first image of {@code generation}. No partition has a leader, and the replicas that held every committed
-     * record count as restarted. Open uploads and queued deletions are dropped, since their objects may have been
+     * Returns the first image of {@code generation}. No partition has a leader, and its replicas count as
+     * restarted. Open uploads and queued deletions are dropped, since their objects may have been
      * committed or adopted since; deletion is off.
      *
      * @param foundSegments verified segment objects from the bucket, in any order; those that continue a chain extend it
@@ -91,8 +88,12 @@ public final class Restoration {
     private static Partition restorePartition(Partition partition, int generation) {
         PartitionState state = partition.state();
         RemoteLog log = partition.remoteLog();
-        List<Integer> eligibleReplicas =
-                retainIds(state.replicas(), concatenateLists(state.isr(), state.eligibleReplicas()));
+        // Each committed record is on minIsrSize replicas, so it is on at least one of any reportCount of them.
+        List<Integer> eligibleReplicas = state.replicas();
+        int reportCount = Math.clamp(
+                eligibleReplicas.size() - state.minIsrSize() + 1L,
+                Math.min(2, eligibleReplicas.size()),
+                eligibleReplicas.size());
         // The leader may have withdrawn fullyUploaded and accepted writes after the snapshot.
         boolean fullyUploaded = false;
         return new Partition(
@@ -109,7 +110,8 @@ public final class Restoration {
                         state.minIsrSize(),
                         false,
                         fullyUploaded,
-                        state.resetEpoch()),
+                        state.resetEpoch(),
+                        reportCount),
                 new RemoteLog(
                         log.logStartOffset(),
                         log.endOffset(),

@@ -212,7 +212,8 @@ final class TopicDecisions {
                 minIsrSize,
                 false,
                 false,
-                LogPosition.NO_EPOCH);
+                LogPosition.NO_EPOCH,
+                0);
     }
 
     /** Returns an unused id. Kafka reserves ids with zero high bits, and its tools read a leading dash as an option. */

@@ -41,12 +41,10 @@ public final class InvariantChecker {
         }
     }
 
-    private record CommittedSegment(PartitionId partitionId, long endOffset) {}
-
     private final SimulatedCluster cluster;
     private final SimulatedBucket bucket;
     private final Map<PartitionId, Observation> observations = new LinkedHashMap<>();
-    private final Map<String, CommittedSegment> committedSegments = new HashMap<>();
+    private final Map<String, RemoteSegment> committedSegments = new HashMap<>();
 
     public InvariantChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -80,6 +78,11 @@ public final class InvariantChecker {
                 cluster.getPartition(partitionId).remoteLog().endOffset());
     }
 
+    /** Starts again from a restored image, which may have an older log start offset and other copies of recent segments. */
+    public void acceptRestore() {
+        observations.values().forEach(observation -> observation.partition = null);
+    }
+
     /** Returns the data objects and incomplete multipart uploads that the metadata does not refer to. */
     public List<String> findOrphans() {
         Stream<String> objects =
@@ -95,7 +98,7 @@ public final class InvariantChecker {
         if (parsed == null || partition == null) {
             return false;
         }
-        CommittedSegment segment = committedSegments.get(key);
+        RemoteSegment segment = committedSegments.get(key);
         return segment != null
                 ? segment.endOffset() > partition.remoteLog().logStartOffset()
                 : partition.remoteLog().pages().stream()
@@ -124,9 +127,14 @@ public final class InvariantChecker {
             if (partition != previous || observation.committedOffset != observation.checkedOffset) {
                 checkDurability(observation, partition);
             }
-            if (previous == null || partition.remoteLog() != previous.remoteLog()) {
-                checkRemoteChain(
-                        observation, previous == null ? partition : previous, partition.remoteLog(), image.clusterId());
+            if (previous == null) {
+                partition
+                        .remoteLog()
+                        .segments()
+                        .forEach(segment ->
+                                recordSegment(image.clusterId(), observation.history.getPartitionId(), segment));
+            } else if (partition.remoteLog() != previous.remoteLog()) {
+                checkRemoteChain(observation, previous, partition.remoteLog(), image.clusterId());
             }
             if (previous != null && partition.state() != previous.state()) {
                 LOGGER.debug(
@@ -181,6 +189,12 @@ public final class InvariantChecker {
         }
     }
 
+    /** Returns whether the segment is newly committed. */
+    private boolean recordSegment(UUID clusterId, PartitionId partitionId, RemoteSegment segment) {
+        return committedSegments.putIfAbsent(ObjectKeys.formatSegmentKey(clusterId, partitionId, segment), segment)
+                == null;
+    }
+
     private void checkRemoteChain(Observation observation, Partition previous, RemoteLog remoteLog, UUID clusterId) {
         PartitionHistory history = observation.history;
         RemoteLog previousLog = previous.remoteLog();
@@ -194,8 +208,7 @@ public final class InvariantChecker {
         long expectedOffset = previousLog.endOffset();
         for (RemoteSegment segment : remoteLog.segments()) {
             String key = ObjectKeys.formatSegmentKey(clusterId, history.getPartitionId(), segment);
-            if (committedSegments.putIfAbsent(key, new CommittedSegment(history.getPartitionId(), segment.endOffset()))
-                    != null) {
+            if (!recordSegment(clusterId, history.getPartitionId(), segment)) {
                 continue;
             }
             // A segment that is committed below the log start offset leaves the chain in the same entry.

@@ -4,16 +4,21 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.Controller;
 import io.tierlog.controller.ControllerConfig;
+import io.tierlog.controller.restore.ClusterRestorer;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.consensus.SimulatedQuorum;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Three production controllers on a simulated consensus log. */
@@ -22,7 +27,7 @@ public final class SimulatedControllers {
 
     private final Simulation simulation;
     private final List<SimulatedNode> nodes;
-    private final SimulatedQuorum quorum;
+    private SimulatedQuorum quorum;
     private final Map<SimulatedNode, Controller> controllers = new LinkedHashMap<>();
     private MetadataImage committedImage = MetadataImage.EMPTY;
 
@@ -62,6 +67,34 @@ public final class SimulatedControllers {
         }
     }
 
+    /** Destroys the metadata log, and restores it from the bucket. The controllers are stopped afterwards. */
+    public void restoreFromBucket() {
+        nodes.forEach(SimulatedNode::losePower);
+        quorum.setAvailable(false);
+        controllers.clear();
+        // A restore blocks on its store calls from several threads, so it runs on a copy of the bucket with its own
+        // events.
+        Simulation restoreSimulation = new Simulation(0);
+        copyMissingObjects(simulation, restoreSimulation);
+        ObjectStore store = restoreSimulation.getObjectStore().createClient();
+        ObjectStore blockingStore = (ObjectStore) Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
+                    synchronized (restoreSimulation) {
+                        CompletableFuture<?> call =
+                                (CompletableFuture<?>) Objects.requireNonNull(method.invoke(store, arguments));
+                        restoreSimulation.runUntil(call::isDone);
+                        return call;
+                    }
+                });
+        try {
+            committedImage = ClusterRestorer.restoreImage(blockingStore, null).image();
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError("The restore failed", e);
+        }
+        copyMissingObjects(restoreSimulation, simulation);
+        quorum = new SimulatedQuorum(simulation, nodes, Controller.encodeInitialSnapshot(committedImage));
+    }
+
     /** Crashes, pauses or replaces the active controller, removes the quorum, or hides the outcomes of appends. */
     public void injectRandomFault() {
         SimulatedNode leader = Objects.requireNonNullElse(quorum.getLeader(), nodes.getFirst());
@@ -94,6 +127,14 @@ public final class SimulatedControllers {
             }
         }
         return committedImage;
+    }
+
+    private static void copyMissingObjects(Simulation source, Simulation target) {
+        SimulatedBucket sourceBucket = source.getObjectStore().getBucket();
+        SimulatedBucket targetBucket = target.getObjectStore().getBucket();
+        sourceBucket.getKeys().stream()
+                .filter(key -> targetBucket.findObject(key) == null)
+                .forEach(key -> targetBucket.putObject(key, Objects.requireNonNull(sourceBucket.findObject(key))));
     }
 
     private static Endpoint getAddress(SimulatedNode node) {
