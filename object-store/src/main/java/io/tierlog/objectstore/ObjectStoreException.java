@@ -11,6 +11,8 @@ public final class ObjectStoreException extends IOException {
     public enum Reason {
         /** The key, the multipart upload or the bucket does not exist. */
         NOT_FOUND,
+        /** The store reports that the object ends before the requested range does. */
+        OBJECT_TOO_SHORT,
         ACCESS_DENIED,
         THROTTLED,
         TIMED_OUT,

@@ -122,14 +122,17 @@ final class SimulatedStoreClient implements ObjectStore {
     public CompletableFuture<Void> getRange(String key, long position, ByteBuffer destination) {
         ByteBuffer target = destination.slice();
         return startCall(Operation.GET, key, target.remaining(), fault -> {
-            byte[] body = readBody(bucket.getObject(key), position, target.remaining(), fault);
+            byte[] content = bucket.getObject(key);
+            byte[] body = readBody(content, position, target.remaining(), fault);
             return result -> {
                 target.put(0, body);
                 if (body.length == target.remaining()) {
                     result.complete(null);
                 } else {
                     result.completeExceptionally(new ObjectStoreException(
-                            Reason.UNAVAILABLE,
+                            position + target.remaining() > content.length
+                                    ? Reason.OBJECT_TOO_SHORT
+                                    : Reason.UNAVAILABLE,
                             "Truncated response for key=%s, position=%d: received %d of %d bytes"
                                     .formatted(key, position, body.length, target.remaining()),
                             null));

@@ -42,7 +42,7 @@ class SimulatedObjectStoreTest {
         simulation.await(client.getRange("key", 1, destination));
         assertThat(destination.array()).containsExactly(0, 2, 3);
         assertThat(destination.position()).isEqualTo(1);
-        assertThat(awaitReason(client.getRange("key", 2, destination))).isEqualTo(Reason.UNAVAILABLE);
+        assertThat(awaitReason(client.getRange("key", 2, destination))).isEqualTo(Reason.OBJECT_TOO_SHORT);
         assertThat(awaitReason(client.getObject("missing"))).isEqualTo(Reason.NOT_FOUND);
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastStoreError the last failed store call, or null
  * @param lastStoreErrorTimeMs its wall-clock time, or -1
  * @param storeFailing whether no store call has succeeded since
- * @param damagedObjects the keys, at most 100, of committed objects whose last read found them missing or corrupt
+ * @param damagedObjects the keys, at most 100, of committed objects that repeated reads found missing, short or corrupt
  */
 public record TieringStatus(
         long backlogBytes,

@@ -178,6 +178,24 @@ class ColdReadTest {
     }
 
     @Test
+    void reportsATruncatedObjectButNotASingleDamagedResponse() {
+        TieringFixture fixture = createRemoteHistory(2, 1, 3);
+        fixture.store.failNextCall(Operation.GET, StoreFault.CORRUPT_RESPONSE);
+        CompletableFuture<ByteBuf> abandonedRead = fixture.startRead(0, 0, FETCH_BYTES, "a");
+        fixture.simulation.runFor(Duration.ofMillis(5));
+        abandonedRead.cancel(false);
+        fixture.simulation.runUntil(() -> fixture.leader.getMetric("tiering_damaged_responses_total") == 1);
+        assertThat(fixture.leader.tiering.getStatus().damagedObjects()).isEmpty();
+
+        String key = fixture.getChain(1).formatSegmentKey(fixture.listEntries(1).getFirst());
+        fixture.store.getBucket().truncateObject(key, 100);
+        CompletableFuture<ByteBuf> read = fixture.startRead(1, 0, FETCH_BYTES, "a");
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(read).isNotDone();
+        assertThat(fixture.leader.tiering.getStatus().damagedObjects()).containsExactly(key);
+    }
+
+    @Test
     void refusesAnIntactObjectUnderTheWrongKey() {
         TieringFixture fixture = createRemoteHistory(2, 1, 3);
         fixture.store

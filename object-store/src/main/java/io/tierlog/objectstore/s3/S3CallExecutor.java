@@ -123,9 +123,13 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     private static Reason classifyFailure(Throwable failure) {
+        if (failure instanceof ObjectStoreException classified) {
+            return classified.getReason();
+        }
         if (failure instanceof S3Exception response) {
             return switch (response.statusCode()) {
                 case 404 -> Reason.NOT_FOUND;
+                case 416 -> Reason.OBJECT_TOO_SHORT;
                 case 401, 403 -> Reason.ACCESS_DENIED;
                 case 429, 503 -> Reason.THROTTLED;
                 default -> response.isThrottlingException() ? Reason.THROTTLED : Reason.UNAVAILABLE;

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStoreException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -292,7 +293,13 @@ public final class S3ObjectStore implements ObjectStore {
             throws IOException {
         String contentRange = response.contentRange();
         if (contentRange == null || !contentRange.startsWith("bytes " + range + "/")) {
-            throw new IOException("Requested range=%s, but received Content-Range=%s".formatted(range, contentRange));
+            // A store answers a range that crosses the end of the object with the part that exists.
+            boolean shortened = contentRange != null
+                    && contentRange.startsWith("bytes " + range.substring(0, range.indexOf('-') + 1));
+            throw new ObjectStoreException(
+                    shortened ? ObjectStoreException.Reason.OBJECT_TOO_SHORT : ObjectStoreException.Reason.UNAVAILABLE,
+                    "Requested range=%s, but received Content-Range=%s".formatted(range, contentRange),
+                    null);
         }
         byte[] copyBuffer = new byte[Math.min(COPY_BUFFER_BYTES, target.remaining())];
         while (target.hasRemaining()) {

@@ -60,8 +60,8 @@ abstract class ObjectStoreContract {
         awaitResult(store.putObject("short/object", ByteBuffer.allocate(100)));
         assertFailure(store.getObject("short/missing"), Reason.NOT_FOUND);
         assertFailure(store.getRange("short/missing", 0, ByteBuffer.allocate(1)), Reason.NOT_FOUND);
-        assertFailure(store.getRange("short/object", 50, ByteBuffer.allocate(51)), Reason.UNAVAILABLE);
-        assertFailure(store.getRange("short/object", 100, ByteBuffer.allocate(1)), Reason.UNAVAILABLE);
+        assertFailure(store.getRange("short/object", 50, ByteBuffer.allocate(51)), Reason.OBJECT_TOO_SHORT);
+        assertFailure(store.getRange("short/object", 100, ByteBuffer.allocate(1)), Reason.OBJECT_TOO_SHORT);
     }
 
     @Test

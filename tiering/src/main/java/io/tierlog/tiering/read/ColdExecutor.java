@@ -29,6 +29,9 @@ final class ColdExecutor {
     private static final long MAX_SHARD_DELAY_NANOS = Duration.ofMillis(5).toNanos();
     private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
 
+    /** A client's deliveries queue apart, so that they do not wait behind the decoding of its own read-ahead. */
+    private record Owner(String clientKey, boolean delivery) {}
+
     private final TieringContext context;
     private final EventLoop loop;
     private final BooleanSupplier areUploadsUrgent;
@@ -65,19 +68,19 @@ final class ColdExecutor {
 
     /** Runs a task that processes about {@code sizeBytes}. */
     <T> CompletableFuture<T> runTask(String clientKey, long sizeBytes, Callable<T> task) {
-        return runTask(clientKey, sizeBytes, task, _ -> 0);
+        return runTask(new Owner(clientKey, false), sizeBytes, task, _ -> 0);
     }
 
     /** Runs a task whose batches count against the delivery rate. */
     CompletableFuture<ByteBuf> runDelivery(String clientKey, long sizeBytes, Callable<ByteBuf> task) {
-        return runTask(clientKey, sizeBytes, task, ByteBuf::readableBytes);
+        return runTask(new Owner(clientKey, true), sizeBytes, task, ByteBuf::readableBytes);
     }
 
     private <T> CompletableFuture<T> runTask(
-            String clientKey, long sizeBytes, Callable<T> task, ToLongFunction<T> getDeliveredBytes) {
+            Owner owner, long sizeBytes, Callable<T> task, ToLongFunction<T> getDeliveredBytes) {
         int maxRangeBytes = context.config().maxRangeBytes();
         CompletableFuture<T> result = new CompletableFuture<>();
-        budget.acquirePermit(clientKey, Math.clamp(sizeBytes, maxRangeBytes / 8 + 1, maxRangeBytes))
+        budget.acquirePermit(owner, Math.clamp(sizeBytes, maxRangeBytes / 8 + 1, maxRangeBytes))
                 .thenAccept(permit -> loop.handleCompletion(
                         worker.submit(task),
                         value -> {

@@ -119,7 +119,8 @@ final class Downloader {
         if (cause instanceof CorruptDataException
                 || cause instanceof NewerVersionException
                 || (cause instanceof ObjectStoreException failure
-                        && failure.getReason() == ObjectStoreException.Reason.NOT_FOUND)) {
+                        && (failure.getReason() == ObjectStoreException.Reason.NOT_FOUND
+                                || failure.getReason() == ObjectStoreException.Reason.OBJECT_TOO_SHORT))) {
             context.health().recordDamage(request.key(), request.position(), cause);
         }
     }

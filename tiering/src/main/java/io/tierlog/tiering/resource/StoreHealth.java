@@ -3,8 +3,8 @@ package io.tierlog.tiering.resource;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Clock;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -14,18 +14,22 @@ import org.slf4j.LoggerFactory;
 /** The recent failures of one broker's store calls, for the log and for operators. Thread-safe. */
 public final class StoreHealth {
     private static final Logger LOG = LoggerFactory.getLogger(StoreHealth.class);
-    private static final int MAX_DAMAGED_OBJECTS = 100;
+    private static final int MAX_DAMAGED_LOCATIONS = 100;
     private static final long LOG_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long DAMAGE_EXPIRY_NANOS = Duration.ofHours(1).toNanos();
 
     /** A failed call; {@code current} means that no call has succeeded since. */
     public record Failure(String message, long wallClockMs, boolean current) {}
 
-    private record Damage(long position, long detectedNanos) {}
+    /** Where a read that failed verification began. */
+    private record Location(String key, long position) {}
+
+    /** A single failure may be a fault of the response; {@code repeated} means that the stored bytes are suspect. */
+    private record Damage(boolean repeated, long detectedNanos) {}
 
     private final Clock clock;
     private final LongAdder damagedResponseCount;
-    private final TreeMap<String, Damage> damageByKey = new TreeMap<>();
+    private final LinkedHashMap<Location, Damage> damageByLocation = new LinkedHashMap<>();
     private @Nullable Failure lastFailure;
     private long nextLogNanos;
 
@@ -37,7 +41,7 @@ public final class StoreHealth {
                 "Reads of committed objects that were missing or failed verification.");
         metrics.registerGauge(
                 "tiering_damaged_objects",
-                "Committed objects whose last read was missing or failed verification.",
+                "Committed objects that repeated reads found missing, short or corrupt.",
                 () -> getDamagedObjects().size());
     }
 
@@ -48,24 +52,33 @@ public final class StoreHealth {
 
     public synchronized void recordDamage(String key, long position, Throwable error) {
         damagedResponseCount.increment();
-        if (damageByKey.size() < MAX_DAMAGED_OBJECTS || damageByKey.containsKey(key)) {
-            damageByKey.put(key, new Damage(position, clock.getMonotonicNanos()));
+        Location location = new Location(key, position);
+        boolean repeated = damageByLocation.containsKey(location);
+        damageByLocation.putLast(location, new Damage(repeated, clock.getMonotonicNanos()));
+        if (damageByLocation.size() > MAX_DAMAGED_LOCATIONS) {
+            damageByLocation.pollFirstEntry();
         }
         logFailure(key, error);
     }
 
     /** Withdraws the damage of {@code key} if it was found in the verified bytes {@code [position, endPosition)}. */
     public synchronized void recordIntactRange(String key, long position, long endPosition) {
-        Damage damage = damageByKey.get(key);
-        if (damage != null && position <= damage.position() && damage.position() < endPosition) {
-            damageByKey.remove(key);
-        }
+        damageByLocation
+                .keySet()
+                .removeIf(location -> position <= location.position()
+                        && location.position() < endPosition
+                        && location.key().equals(key));
     }
 
     public synchronized List<String> getDamagedObjects() {
         long nowNanos = clock.getMonotonicNanos();
-        damageByKey.values().removeIf(damage -> nowNanos - damage.detectedNanos() > DAMAGE_EXPIRY_NANOS);
-        return List.copyOf(damageByKey.keySet());
+        damageByLocation.values().removeIf(damage -> nowNanos - damage.detectedNanos() > DAMAGE_EXPIRY_NANOS);
+        return damageByLocation.entrySet().stream()
+                .filter(entry -> entry.getValue().repeated())
+                .map(entry -> entry.getKey().key())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     public synchronized @Nullable Failure getLastFailure() {

@@ -1,0 +1,34 @@
+# Cold reads
+
+**Problem.** One reader must reach 700 MB/s behind 30 ms of latency, which takes about 50 MB in flight. But 500 readers at
+1 MB/s share the same 640 MiB of cache and may download at most 1.5 times what they read, a look-up must stay small, and
+none of it may delay live traffic.
+
+**Decisions.**
+- A reader is recognized by its offsets, not by its client, since jobs share client ids. Its first read downloads one chunk.
+  Its window is the least of half of what it has read, two seconds of its recent rate, and 96 MiB, scaled down when all
+  windows exceed half of the cache. The first limit makes the factor 1.5 hold by construction, wherever a reader stops.
+- Read-ahead counts uncompressed bytes from the entries, so it starts the footers of many small segments at once.
+- The cache holds verified, uncompressed chunks. Caching stored bytes would hold four times as much, but a replay reads a
+  chunk once, and a small fetch would decompress it again and again. Chunks read once are evicted before unread read-ahead,
+  which is the opposite of LRU's order.
+- A GET covers up to 4 MiB of batches and keeps its memory until a cold thread has decoded it, so thread priority also
+  limits the store client, which runs at normal priority. The delivery rate also falls while the shards' event loops are
+  more than 5 ms late, to a floor of 128 MB/s.
+- One damaged chunk fails its whole GET. The reader then requests its first chunk alone, so the intact chunks before the damage are served.
+- The cold threads are shared by fair queueing. The first version ordered clients by virtual start time and forgot a client
+  between its requests. Clients with one request at a time then always came first, and the virtual clock hardly moved, so a client
+  with a queue would have starved. Ordering by virtual finish time removes that.
+
+**Measurements.** Real processes, default settings, the embedded store on tmpfs with 30 ms added. The machine was
+overloaded by other work (load average 40 to 240 on 32 cores), and cold threads run last, so the speeds are lower bounds.
+
+| Run | Result |
+|---|---|
+| One reader of 2 GB of JSON (ratio 4.3), calling `TieredLog` directly, after a warm-up pass | 1 MiB reads: 710, 747, 844 MB/s; 4 MiB reads: 708, 918, 1,114 MB/s; 2.6 to 3.6 CPU seconds per GB, with the S3 client |
+| The same during a burst of other load | 241 to 497 MB/s |
+| The same data through one stock consumer with default fetch sizes and verification | 260 MB/s; the limit was not identified |
+| 500 stock consumers at 1 MB/s on 6 GB of incompressible history, three brokers | 16.5 GB downloaded for 15.9 GB delivered (1.04); 8 chunks evicted unread; 398 MB/s in all |
+
+Live p99 was 17 ms beside the single consumer and 210 ms beside the 500, at a load average above 200. That says nothing about
+the budget, whose effect remains to be measured on a quiet machine.
