@@ -65,7 +65,11 @@ final class ActiveController implements BucketJobs.Host {
                 context,
                 loop,
                 term,
-                new DecisionInputs(context.environment().random(), detector::hasRecentHeartbeat, new LogReports()),
+                new DecisionInputs(
+                        context.environment().random(),
+                        detector::hasRecentHeartbeat,
+                        new LogReports(),
+                        context.clusterClock()::getMaxTimeMs),
                 owner::restartLeadership);
         this.synchronizer = new SessionSynchronizer(context, loop);
         this.periodicDecisions = new PeriodicDecisions(context, loop, proposals, detector);

@@ -42,6 +42,11 @@ final class ClusterClock {
         return catchUpPending;
     }
 
+    /** Returns an upper bound on the time that {@link #advanceTime} would return now. */
+    long getMaxTimeMs() {
+        return anchorTimeMs + Math.ceilDiv(clock.getMonotonicNanos() - anchorNanos, NANOS_PER_MILLI);
+    }
+
     /** Notes a committed cluster time. One that this clock has computed itself changes nothing. */
     void followTime(long clusterTimeMs) {
         if (clusterTimeMs <= anchorTimeMs) {

@@ -104,8 +104,24 @@ final class UploadDecisions {
                                     partitionId,
                                     log.getEndPosition()));
         }
-        entry.addRecord(new MetadataRecord.SegmentCommitted(
-                partitionId, segment.withCommitTime(entry.getImage().clusterTimeMs())));
+        entry.addRecord(
+                new MetadataRecord.SegmentCommitted(partitionId, segment.withCommitTime(computeCommitTimeMs(log))));
+    }
+
+    /**
+     * With the time of the last tick, the next tick would count time from before the commit as the segment's age. The
+     * times never decrease along a chain, because a page expires by the time of its last entry.
+     */
+    private long computeCommitTimeMs(RemoteLog log) {
+        long timeMs = Math.max(
+                entry.getImage().clusterTimeMs(),
+                entry.getInputs().currentTimeMs().getAsLong());
+        if (!log.segments().isEmpty()) {
+            return Math.max(timeMs, log.segments().getLast().commitTimeMs());
+        }
+        return log.pages().isEmpty()
+                ? timeMs
+                : Math.max(timeMs, log.pages().getLast().lastCommitTimeMs());
     }
 
     static boolean continuesChain(RemoteLog log, RemoteSegment segment) {

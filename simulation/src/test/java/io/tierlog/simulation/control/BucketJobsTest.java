@@ -45,6 +45,21 @@ class BucketJobsTest {
     private long nextObjectId = 1;
 
     @Test
+    void startsTheAgeOfASegmentAtItsCommitRatherThanAtThePreviousTick() {
+        for (int index = 0; index < 10; index++) {
+            cluster.simulation.runFor(Duration.ofMillis(130));
+            long startTimeMs = cluster.brokers.get(1).node.getWallClockMillis();
+            commitSegments(1);
+            long commitTimeMs = getPartition().remoteLog().segments().getLast().commitTimeMs();
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+            long previousTickMs = cluster.getImage().clusterTimeMs();
+            cluster.simulation.runUntil(() -> cluster.getImage().clusterTimeMs() > previousTickMs);
+            assertThat(cluster.getImage().clusterTimeMs() - commitTimeMs)
+                    .isLessThanOrEqualTo(cluster.brokers.get(1).node.getWallClockMillis() - startTimeMs);
+        }
+    }
+
+    @Test
     void deletesExpiredSegmentsAfterGracePeriodAndNothingElse() {
         List<String> keys = commitSegments(6);
         commitPage(4);

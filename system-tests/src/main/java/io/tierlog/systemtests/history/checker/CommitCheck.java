@@ -1,0 +1,86 @@
+package io.tierlog.systemtests.history.checker;
+
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.Event.Commit;
+import io.tierlog.systemtests.history.event.Event.CommitFetch;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that each committed offset of a group is a register: a fetch never returns an overwritten commit. */
+final class CommitCheck {
+    private final HistoryIndex index;
+    private final CheckReport report;
+
+    private record Register(String group, int partition) {}
+
+    CommitCheck(HistoryIndex index, CheckReport report) {
+        this.index = index;
+        this.report = report;
+    }
+
+    void checkCommits() {
+        Map<Register, List<Commit>> commits = index.commits.stream()
+                .collect(Collectors.groupingBy(commit -> new Register(commit.group(), commit.partition())));
+        index.answeredCommitFetches.stream()
+                .collect(Collectors.groupingBy(fetch -> new Register(fetch.group(), fetch.partition())))
+                .forEach((register, fetches) -> checkRegister(commits.getOrDefault(register, List.of()), fetches));
+        report.addCount(
+                HistoryChecker.COMMITS,
+                index.commits.stream()
+                        .filter(commit -> commit.failure() == null)
+                        .count());
+        report.addCount("committed-offset answers", index.answeredCommitFetches.size());
+    }
+
+    private void checkRegister(List<Commit> commits, List<CommitFetch> fetches) {
+        Map<Long, Commit> commitsById = commits.stream().collect(Collectors.toMap(Commit::commitId, commit -> commit));
+        // For each time, the latest start of a commit that was known to be applied: acknowledged, or already fetched.
+        NavigableMap<Long, Long> applications = new TreeMap<>();
+        for (Commit commit : commits) {
+            if (commit.failure() == null) {
+                applications.merge(commit.endNanos(), commit.startNanos(), Math::max);
+            }
+        }
+        for (CommitFetch fetch : fetches) {
+            Commit commit = commitsById.get(fetch.commitId());
+            if (commit != null) {
+                applications.merge(fetch.endNanos(), commit.startNanos(), Math::max);
+            }
+        }
+        LowerBound appliedStartNanos = new LowerBound();
+        applications.forEach(appliedStartNanos::addObservation);
+
+        for (CommitFetch fetch : fetches) {
+            Commit commit = commitsById.get(fetch.commitId());
+            boolean wasSent = commit == null
+                    ? fetch.offset() == Event.NONE
+                    : commit.offset() == fetch.offset() && commit.startNanos() < fetch.endNanos();
+            if (!wasSent) {
+                reportFetch(ViolationKind.UNSENT_COMMIT, fetch, commit);
+            } else if (getLatestEffectNanos(commit) < appliedStartNanos.getValueBefore(fetch.startNanos())) {
+                reportFetch(ViolationKind.LOST_COMMIT, fetch, commit);
+            }
+        }
+    }
+
+    /** A request that timed out may be applied at any later time, even if the client's retry of it succeeded. */
+    private long getLatestEffectNanos(@Nullable Commit commit) {
+        if (commit == null) {
+            return 0;
+        }
+        boolean mayBeInFlight =
+                commit.failure() != null || commit.endNanos() - commit.startNanos() >= index.requestTimeoutNanos;
+        return mayBeInFlight ? Long.MAX_VALUE : commit.endNanos();
+    }
+
+    private void reportFetch(ViolationKind kind, CommitFetch fetch, @Nullable Commit commit) {
+        report.addViolation(
+                kind,
+                fetch.endNanos(),
+                "%s: %s returned %s".formatted(index.partitions.get(fetch.partition()).partition, fetch, commit));
+    }
+}

@@ -1,0 +1,32 @@
+package io.tierlog.systemtests.history.checker;
+
+import io.tierlog.systemtests.history.event.Event;
+import java.util.Set;
+
+/** Checks that a fault reaches a client only as an error after which the same call may succeed. */
+final class ErrorCheck {
+    /** The client library classifies these as retriable, but they mean that a broker served or saw damaged bytes. */
+    private static final Set<String> CORRUPTION_ERRORS = Set.of("CorruptRecordException");
+
+    /** The normal outcomes of a commit by a member whose partitions have moved. */
+    private static final Set<String> MEMBERSHIP_ERRORS =
+            Set.of("CommitFailedException", "RebalanceInProgressException");
+
+    private ErrorCheck() {}
+
+    static void checkCall(Event.Call call, CheckReport report) {
+        Event.Failure failure = call.failure();
+        if (failure == null) {
+            return;
+        }
+        String name = failure.exceptionName();
+        report.addCount(HistoryChecker.ERRORS, 1);
+        report.addCount(HistoryChecker.ERRORS + ": " + call.getClass().getSimpleName() + " " + name, 1);
+        boolean permitted = failure.retriable()
+                ? !CORRUPTION_ERRORS.contains(name)
+                : call instanceof Event.Commit && MEMBERSHIP_ERRORS.contains(name);
+        if (!permitted) {
+            report.addViolation(ViolationKind.NON_RETRIABLE_ERROR, call.endNanos(), call.toString());
+        }
+    }
+}

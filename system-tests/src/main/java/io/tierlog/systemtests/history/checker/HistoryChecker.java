@@ -1,0 +1,55 @@
+package io.tierlog.systemtests.history.checker;
+
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
+/** Checks a history file against the promises. It reads nothing else, and uses no code of the product. */
+public final class HistoryChecker {
+    /** Well above the longest fault of the tests plus a group's session timeout, which is 45 s. */
+    public static final Duration DEFAULT_MAX_STALL = Duration.ofSeconds(90);
+
+    public static final String LEADER_CHANGES = "leader epoch changes in the logs";
+    public static final String REMOTE_READS = "records read from a leader below its earliest local offset";
+    public static final String FOLLOWER_READS = "records read from followers";
+    public static final String EXPIRED_RECORDS = "records removed by retention";
+    public static final String DELETED_RECORDS = "records removed by DeleteRecords";
+    public static final String COMMITS = "acknowledged offset commits";
+    public static final String ERRORS = "errors";
+
+    private HistoryChecker() {}
+
+    /** Reads {@code file} twice, because a read can be checked only when the outcome of every send is known. */
+    public static CheckReport checkHistory(Path file, Duration maxStall) throws IOException {
+        HistoryIndex index = new HistoryIndex();
+        HistoryFile.readEvents(file, index::addEvent);
+        if (!index.complete) {
+            throw new IOException(file + " is incomplete: the recorder did not finish");
+        }
+        CheckReport report = new CheckReport();
+        report.setStartTime(Instant.ofEpochMilli(index.startTimeMs));
+        report.addCount("seconds of load", TimeUnit.NANOSECONDS.toSeconds(index.loadEndNanos));
+        RecordCheck recordCheck = new RecordCheck(index, report);
+        ProgressCheck progressCheck = new ProgressCheck(index, report, maxStall);
+        HistoryFile.readEvents(file, event -> {
+            progressCheck.checkEvent(event);
+            if (event instanceof Event.Read read) {
+                recordCheck.checkRead(read);
+            } else if (event instanceof Event.Call call) {
+                ErrorCheck.checkCall(call, report);
+            }
+        });
+        recordCheck.checkLogs();
+        progressCheck.checkCompletion();
+        for (PartitionHistory partition : index.partitions) {
+            new OffsetCheck(partition, report).checkAnswers();
+            new DeletionCheck(partition, report).checkDeletions();
+        }
+        new CommitCheck(index, report).checkCommits();
+        return report;
+    }
+}

@@ -1,0 +1,87 @@
+package io.tierlog.systemtests.history.checker;
+
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.Event.Role;
+import io.tierlog.systemtests.history.event.Event.Send;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Every event of a history except the reads, which are too many to keep, indexed for the checks. */
+final class HistoryIndex {
+    final List<PartitionHistory> partitions = new ArrayList<>();
+    final Map<String, Role> roles = new TreeMap<>();
+    final List<Event.Commit> commits = new ArrayList<>();
+    final List<Event.CommitFetch> answeredCommitFetches = new ArrayList<>();
+
+    /** Indexed by record identifier. */
+    final List<@Nullable Send> sends = new ArrayList<>();
+
+    long startTimeMs;
+    long requestTimeoutNanos;
+    long loadEndNanos;
+    long finalReadStartNanos;
+    boolean complete;
+
+    void addEvent(Event event) {
+        switch (event) {
+            case Event.Header header -> {
+                startTimeMs = header.startTimeMs();
+                requestTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(header.requestTimeoutMs());
+                Stream.of(header.partitions()).map(PartitionHistory::new).forEach(partitions::add);
+            }
+            case Event.ClientStart start -> roles.put(start.client(), start.role());
+            case Event.LoadEnd end -> loadEndNanos = end.timeNanos();
+            case Event.FinalReadStart start -> finalReadStartNanos = start.timeNanos();
+            case Event.HistoryEnd _ -> complete = true;
+            case Send send -> addSend(send);
+            case Event.Read read ->
+                partitions.get(read.partition()).committedEnd.addObservation(read.endNanos(), read.getEndOffset());
+            case Event.OutOfRange error ->
+                partitions.get(error.partition()).outOfRangeErrors.add(error);
+            case Event.OffsetQuery query
+            when query.failure() == null -> partitions.get(query.partition()).addAnswer(query);
+            case Event.DeleteRecords deletion -> addDeletion(deletion);
+            case Event.Commit commit -> commits.add(commit);
+            case Event.CommitFetch fetch when fetch.failure() == null -> answeredCommitFetches.add(fetch);
+            case Event.OffsetQuery _, Event.CommitFetch _, Event.FailedPoll _ -> {}
+        }
+    }
+
+    @Nullable
+    Send findSend(int recordId) {
+        return recordId >= 0 && recordId < sends.size() ? sends.get(recordId) : null;
+    }
+
+    /** Returns whether {@code send} was acknowledged with acks=all. */
+    boolean isDurable(Send send) {
+        return send.failure() == null && roles.get(send.client()) != Role.LEADER_ACKNOWLEDGED_PRODUCER;
+    }
+
+    static <T> void setElement(List<@Nullable T> list, int index, T element) {
+        while (list.size() <= index) {
+            list.add(null);
+        }
+        list.set(index, element);
+    }
+
+    private void addSend(Send send) {
+        setElement(sends, send.recordId(), send);
+        if (isDurable(send)) {
+            partitions.get(send.partition()).committedEnd.addObservation(send.endNanos(), send.offset() + 1);
+        }
+    }
+
+    private void addDeletion(Event.DeleteRecords deletion) {
+        PartitionHistory partition = partitions.get(deletion.partition());
+        partition.deletions.add(deletion);
+        if (deletion.failure() == null) {
+            partition.logStart.addObservation(
+                    deletion.endNanos(), Math.max(deletion.beforeOffset(), deletion.lowWatermark()));
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.tierlog.systemtests.history.checker;
+
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.Event.OffsetQuery;
+import io.tierlog.systemtests.history.event.Event.QueryKind;
+import io.tierlog.systemtests.history.event.Event.Send;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the clients have learned about one partition, and when. */
+final class PartitionHistory {
+    final Event.Partition partition;
+
+    /** The high watermark, from acks=all responses, reads and every answer that names a committed offset. */
+    final LowerBound committedEnd = new LowerBound();
+
+    final LowerBound logStart = new LowerBound();
+    final LowerBound remoteEnd = new LowerBound();
+
+    /** Only for counting remote reads: a new leader may hold more local records than its predecessor. */
+    final LowerBound localStart = new LowerBound();
+
+    final List<OffsetQuery> answeredQueries = new ArrayList<>();
+    final List<Event.DeleteRecords> deletions = new ArrayList<>();
+    final List<Event.OutOfRange> outOfRangeErrors = new ArrayList<>();
+
+    /** The committed record at each offset, or null where no client has learned it. */
+    final List<@Nullable Send> log = new ArrayList<>();
+
+    private final Map<QueryKind, NavigableMap<Long, Long>> answersByStartTime = new EnumMap<>(QueryKind.class);
+
+    PartitionHistory(Event.Partition partition) {
+        this.partition = partition;
+    }
+
+    void addAnswer(OffsetQuery query) {
+        answeredQueries.add(query);
+        answersByStartTime.computeIfAbsent(query.kind(), _ -> new TreeMap<>()).put(query.startNanos(), query.offset());
+        committedEnd.addObservation(query.endNanos(), getImpliedEndOffset(query));
+        if (query.kind() == QueryKind.EARLIEST) {
+            logStart.addObservation(query.endNanos(), query.offset());
+        } else if (query.kind() == QueryKind.LATEST_TIERED) {
+            remoteEnd.addObservation(query.endNanos(), query.offset() + 1);
+        } else if (query.kind() == QueryKind.EARLIEST_LOCAL) {
+            localStart.addObservation(query.endNanos(), query.offset());
+        }
+    }
+
+    /** Returns the offset below which {@code query} shows all records to be committed. */
+    static long getImpliedEndOffset(OffsetQuery query) {
+        return switch (query.kind()) {
+            case EARLIEST, LATEST, EARLIEST_LOCAL -> query.offset();
+            case LATEST_TIERED, MAX_TIMESTAMP, TIMESTAMP -> query.offset() + 1;
+        };
+    }
+
+    /** Returns the answer to the first query that started after {@code timeNanos}: an upper bound at that time. */
+    OptionalLong findAnswerAfter(QueryKind kind, long timeNanos) {
+        var entry = answersByStartTime
+                .getOrDefault(kind, Collections.emptyNavigableMap())
+                .higherEntry(timeNanos);
+        return entry == null ? OptionalLong.empty() : OptionalLong.of(entry.getValue());
+    }
+
+    @Nullable
+    Send findRecord(long offset) {
+        return offset >= 0 && offset < log.size() ? log.get((int) offset) : null;
+    }
+}

@@ -1,0 +1,154 @@
+package io.tierlog.systemtests.history.event;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a history: a call of a stock client, with its outcome. Times are nanoseconds on one monotonic clock. A
+ * partition is an index into {@link Header#partitions}.
+ */
+public sealed interface Event {
+    /** The offset or identifier of a call that returned none. */
+    int NONE = -1;
+
+    enum Role {
+        /** acks=all; retries until it succeeds. */
+        IDEMPOTENT_PRODUCER,
+        /** acks=all without retries, so that every error of a broker reaches the history. */
+        SINGLE_ATTEMPT_PRODUCER,
+        /** acks=1 without retries. */
+        LEADER_ACKNOWLEDGED_PRODUCER,
+        LIVE_CONSUMER,
+        /** All members of a group read under the group's name. */
+        CONSUMER_GROUP,
+        SEEKING_CONSUMER,
+        /** Reads every partition from its start, after the load. */
+        FINAL_CONSUMER
+    }
+
+    enum QueryKind {
+        EARLIEST,
+        LATEST,
+        EARLIEST_LOCAL,
+        LATEST_TIERED,
+        MAX_TIMESTAMP,
+        TIMESTAMP
+    }
+
+    /** {@code retentionMs} is {@link #NONE} for unlimited retention. */
+    record Partition(String topic, int index, long retentionMs) {
+        @Override
+        public String toString() {
+            return topic + "-" + index;
+        }
+    }
+
+    record Failure(String exceptionName, boolean retriable, String message) {}
+
+    /** A call with its start, its end and, if it did not succeed, its failure. */
+    sealed interface Call extends Event {
+        long startNanos();
+
+        long endNanos();
+
+        @Nullable
+        Failure failure();
+    }
+
+    /** The first event. {@code startTimeMs} is the wall-clock time of nanosecond 0. */
+    record Header(long startTimeMs, long requestTimeoutMs, Partition[] partitions) implements Event {}
+
+    record ClientStart(String client, Role role) implements Event {}
+
+    /** The producers were told to stop. Faults must have ended. */
+    record LoadEnd(long timeNanos) implements Event {}
+
+    /** Every send has its outcome. Whatever is committed now must be read by the final and the live consumers. */
+    record FinalReadStart(long timeNanos) implements Event {}
+
+    /** The last event of a complete history. */
+    record HistoryEnd() implements Event {}
+
+    /** Record identifiers are dense, and increase in each producer's send order. */
+    record Send(
+            String client,
+            int partition,
+            long startNanos,
+            long endNanos,
+            int recordId,
+            int checksum,
+            long timestamp,
+            long offset,
+            @Nullable Failure failure)
+            implements Call {}
+
+    /**
+     * Records that one poll returned at consecutive offsets, in one leader epoch.
+     *
+     * @param position the offset that the consumer asked for
+     * @param checksum the {@link Checksums#appendChecksum} of the records' checksums
+     */
+    record Read(
+            String client,
+            int partition,
+            long startNanos,
+            long endNanos,
+            long position,
+            long firstOffset,
+            int leaderEpoch,
+            boolean fromFollower,
+            int[] recordIds,
+            long checksum)
+            implements Event {
+        public long getEndOffset() {
+            return firstOffset + recordIds.length;
+        }
+    }
+
+    /** A poll reported {@code offset} as out of range, or as truncated. */
+    record OutOfRange(String client, int partition, long startNanos, long endNanos, long offset, boolean truncated)
+            implements Event {}
+
+    record FailedPoll(String client, long startNanos, long endNanos, Failure failure) implements Call {}
+
+    /** ListOffsets. {@code targetTimestamp} is the parameter of {@link QueryKind#TIMESTAMP}. */
+    record OffsetQuery(
+            QueryKind kind,
+            int partition,
+            long startNanos,
+            long endNanos,
+            long targetTimestamp,
+            long offset,
+            long timestamp,
+            @Nullable Failure failure)
+            implements Call {}
+
+    record DeleteRecords(
+            int partition,
+            long startNanos,
+            long endNanos,
+            long beforeOffset,
+            long lowWatermark,
+            @Nullable Failure failure)
+            implements Call {}
+
+    /** {@code commitId} is unique per call, and travels as the commit's metadata. */
+    record Commit(
+            String group,
+            int partition,
+            long startNanos,
+            long endNanos,
+            long commitId,
+            long offset,
+            @Nullable Failure failure)
+            implements Call {}
+
+    record CommitFetch(
+            String group,
+            int partition,
+            long startNanos,
+            long endNanos,
+            long commitId,
+            long offset,
+            @Nullable Failure failure)
+            implements Call {}
+}

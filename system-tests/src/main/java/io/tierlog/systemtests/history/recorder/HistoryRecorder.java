@@ -1,0 +1,233 @@
+package io.tierlog.systemtests.history.recorder;
+
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.Event.QueryKind;
+import io.tierlog.systemtests.history.event.Event.Role;
+import io.tierlog.systemtests.history.event.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+
+/** Runs stock clients against a cluster, one per thread, and writes their calls to a history file. It judges nothing. */
+public final class HistoryRecorder implements AutoCloseable {
+    private static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");
+    private static final Duration UNLIMITED_LIFETIME = Duration.ofDays(365);
+    private static final Duration SHORT_LIFETIME = Duration.ofSeconds(15);
+
+    private final long startTimeMs = System.currentTimeMillis();
+    private final HistoryFile.Writer writer;
+    private final RecorderContext context;
+    private final CompletableFuture<Map<TopicPartition, Long>> finalEndOffsets = new CompletableFuture<>();
+    private final ConsumerWorkloads consumerWorkloads;
+    private final List<RecordingGroup> groups = new ArrayList<>();
+    private final List<Thread> loadThreads = new ArrayList<>();
+    private final List<Thread> liveConsumerThreads = new ArrayList<>();
+
+    private interface ClientTask {
+        void runTask() throws InterruptedException;
+    }
+
+    private interface AdminTask {
+        void runTask(RecordingAdmin admin, RandomGenerator random) throws InterruptedException;
+    }
+
+    private HistoryRecorder(RecorderConfig config, HistoryFile.Writer writer, List<Event.Partition> partitions) {
+        this.writer = writer;
+        context = new RecorderContext(config, writer, partitions);
+        consumerWorkloads = new ConsumerWorkloads(context, finalEndOffsets);
+    }
+
+    /** Creates the topics and starts the load. The cluster must be free of faults until this returns. */
+    public static HistoryRecorder startRecording(RecorderConfig config, Path file)
+            throws IOException, ExecutionException, InterruptedException {
+        try (Admin admin = Admin.create(new HashMap<String, Object>(config.clientProperties()))) {
+            List<String> racks = admin.describeCluster().nodes().get().stream()
+                    .filter(Node::hasRack)
+                    .map(Node::rack)
+                    .distinct()
+                    .sorted()
+                    .toList();
+            List<Event.Partition> partitions = RecorderTopics.createTopics(admin, config.namePrefix());
+            HistoryRecorder recorder = new HistoryRecorder(config, new HistoryFile.Writer(file), partitions);
+            recorder.startProducers(config.recordsPerSecond());
+            recorder.startConsumers(racks);
+            config.groupProtocols().forEach(protocol -> recorder.startGroup(config.namePrefix(), protocol));
+            recorder.startAdmins();
+            return recorder;
+        }
+    }
+
+    /** Ends the load, reads everything once more and completes the history. All faults must have ended. */
+    public void finishRecording() throws IOException, InterruptedException {
+        context.writeEvent(new Event.LoadEnd(context.getTimeNanos()));
+        context.stopLoad();
+        joinThreads(loadThreads);
+        context.writeEvent(new Event.FinalReadStart(context.getTimeNanos()));
+        try (RecordingAdmin admin = new RecordingAdmin(context, "final-admin")) {
+            finalEndOffsets.complete(queryAllOffsets(admin, QueryKind.LATEST));
+            consumerWorkloads.readAllPartitions("final", Role.FINAL_CONSUMER, Map.of());
+            joinThreads(liveConsumerThreads);
+            for (QueryKind kind : List.of(QueryKind.LATEST_TIERED, QueryKind.EARLIEST, QueryKind.LATEST)) {
+                queryAllOffsets(admin, kind);
+            }
+            for (RecordingGroup group : groups) {
+                BooleanSupplier hasTimedOut = startTimer(RecorderContext.COMPLETION_TIMEOUT);
+                while (!admin.fetchCommits(group.getName()) && !hasTimedOut.getAsBoolean()) {
+                    Thread.sleep(100);
+                }
+            }
+        }
+        context.throwRecorderFailure();
+        context.writeEvent(new Event.HistoryEnd());
+    }
+
+    /** Stops the clients. Without {@link #finishRecording}, the history is incomplete and the checker refuses it. */
+    @Override
+    public void close() throws IOException {
+        context.stopLoad();
+        finalEndOffsets.complete(Map.of());
+        loadThreads.forEach(Thread::interrupt);
+        writer.close();
+    }
+
+    private void startProducers(int recordsPerSecond) {
+        for (String codec : CODECS) {
+            startProducer(
+                    "idempotent-" + codec,
+                    Role.IDEMPOTENT_PRODUCER,
+                    codec,
+                    recordsPerSecond * 0.15,
+                    UNLIMITED_LIFETIME);
+        }
+        startProducer("restarting", Role.IDEMPOTENT_PRODUCER, "none", recordsPerSecond * 0.05, SHORT_LIFETIME);
+        startProducer(
+                "single-attempt", Role.SINGLE_ATTEMPT_PRODUCER, "lz4", recordsPerSecond * 0.1, UNLIMITED_LIFETIME);
+        startProducer("acks-1", Role.LEADER_ACKNOWLEDGED_PRODUCER, "none", recordsPerSecond * 0.1, UNLIMITED_LIFETIME);
+    }
+
+    private void startProducer(String client, Role role, String codec, double recordsPerSecond, Duration lifetime) {
+        RecordingProducer producer = new RecordingProducer(context, client, role, codec);
+        loadThreads.add(startThread(client, () -> producer.sendRecords(recordsPerSecond, lifetime)));
+    }
+
+    private void startConsumers(List<String> racks) {
+        for (int index = 0; index < 3; index++) {
+            // The first consumer of each kind reads from leaders, and the others from their rack's replica.
+            Map<String, Object> overrides = new HashMap<>();
+            if (index > 0 && !racks.isEmpty()) {
+                overrides.put("client.rack", racks.get(index % racks.size()));
+            }
+            if (index == 2) {
+                overrides.put("max.partition.fetch.bytes", 20_000);
+            }
+            String live = "live-" + index;
+            String replay = "replay-" + index;
+            String tail = "tail-" + index;
+            liveConsumerThreads.add(
+                    startThread(live, () -> consumerWorkloads.readAllPartitions(live, Role.LIVE_CONSUMER, overrides)));
+            loadThreads.add(startThread(replay, () -> consumerWorkloads.replayRandomRanges(replay, overrides)));
+            loadThreads.add(startThread(tail, () -> consumerWorkloads.readAfterAcknowledgements(tail, overrides)));
+        }
+    }
+
+    /** One member stays; the other leaves and joins repeatedly, so that partitions resume from commits. */
+    private void startGroup(String namePrefix, String protocol) {
+        RecordingGroup group = new RecordingGroup(context, namePrefix + "-" + protocol, protocol);
+        groups.add(group);
+        CompletableFuture<BooleanSupplier> completionTimer =
+                finalEndOffsets.thenApply(_ -> startTimer(RecorderContext.COMPLETION_TIMEOUT));
+        liveConsumerThreads.add(startThread(
+                group.getName(),
+                () -> group.runMember(() -> consumerWorkloads.hasReachedFinalOffsets(group.getHighestPositions())
+                        || completionTimer.getNow(() -> false).getAsBoolean())));
+        loadThreads.add(startThread(group.getName() + "-rejoining", () -> {
+            while (context.isLoadRunning()) {
+                BooleanSupplier hasExpired = startTimer(SHORT_LIFETIME.multipliedBy(2));
+                group.runMember(() -> hasExpired.getAsBoolean() || !context.isLoadRunning());
+            }
+        }));
+        startAdmin(group.getName() + "-commits", 50, (admin, _) -> admin.fetchCommits(group.getName()));
+    }
+
+    private void startAdmins() {
+        // Separate clients have separate metadata, so one may ask a replaced leader after another has asked the new
+        // one.
+        for (String client : List.of("latest-0", "latest-1")) {
+            startAdmin(client, 50, (admin, _) -> admin.queryOffsets(QueryKind.LATEST, Event.NONE));
+        }
+        startAdmin("boundaries", 100, (admin, _) -> {
+            for (QueryKind kind : List.of(QueryKind.EARLIEST_LOCAL, QueryKind.LATEST_TIERED, QueryKind.EARLIEST)) {
+                admin.queryOffsets(kind, Event.NONE);
+            }
+        });
+        startAdmin("timestamps", 500, (admin, random) -> {
+            admin.queryOffsets(
+                    QueryKind.TIMESTAMP, random.nextLong(startTimeMs - 5000, System.currentTimeMillis() + 5000));
+            admin.queryOffsets(QueryKind.MAX_TIMESTAMP, Event.NONE);
+        });
+        List<TopicPartition> trimmedPartitions = context.getPartitions().stream()
+                .filter(partition -> RecorderTopics.isTrimmed(partition.topic()))
+                .toList();
+        startAdmin("deletions", 1500, (admin, random) -> {
+            TopicPartition partition = trimmedPartitions.get(random.nextInt(trimmedPartitions.size()));
+            long endOffset = context.getAcknowledgedEndOffset(context.getPartitionIndex(partition));
+            long keptCount = random.nextInt(20) == 0 ? 0 : random.nextLong(10_000);
+            admin.deleteRecords(partition, Math.max(0, endOffset - keptCount));
+        });
+    }
+
+    private void startAdmin(String client, long intervalMs, AdminTask task) {
+        loadThreads.add(startThread(client, () -> {
+            RandomGenerator random = context.createRandom(client);
+            try (RecordingAdmin admin = new RecordingAdmin(context, client)) {
+                while (context.isLoadRunning()) {
+                    task.runTask(admin, random);
+                    Thread.sleep(intervalMs);
+                }
+            }
+        }));
+    }
+
+    private Map<TopicPartition, Long> queryAllOffsets(RecordingAdmin admin, QueryKind kind)
+            throws InterruptedException {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        BooleanSupplier hasTimedOut = startTimer(RecorderContext.COMPLETION_TIMEOUT);
+        while (offsets.size() < context.getPartitions().size() && !hasTimedOut.getAsBoolean()) {
+            offsets.putAll(admin.queryOffsets(kind, Event.NONE));
+            Thread.sleep(100);
+        }
+        return offsets;
+    }
+
+    private BooleanSupplier startTimer(Duration timeout) {
+        long deadlineNanos = context.getTimeNanos() + timeout.toNanos();
+        return () -> context.getTimeNanos() > deadlineNanos;
+    }
+
+    private Thread startThread(String name, ClientTask task) {
+        return Thread.ofPlatform().name(name).daemon().start(() -> {
+            try {
+                task.runTask();
+            } catch (Throwable failure) {
+                context.reportRecorderFailure(failure);
+            }
+        });
+    }
+
+    private static void joinThreads(List<Thread> threads) throws InterruptedException {
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+}

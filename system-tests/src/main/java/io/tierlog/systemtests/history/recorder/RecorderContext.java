@@ -1,0 +1,140 @@
+package io.tierlog.systemtests.history.recorder;
+
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.Event.Failure;
+import io.tierlog.systemtests.history.event.Event.Partition;
+import io.tierlog.systemtests.history.event.HistoryFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/** What the client threads of one recording share: the clock, the history file and the partitions. Thread-safe. */
+final class RecorderContext {
+    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
+
+    /** How long a step after the load may make no progress. The checker reports whatever is missing then. */
+    static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(2);
+
+    private final long startNanos = System.nanoTime();
+    private final RecorderConfig config;
+    private final HistoryFile.Writer writer;
+    private final List<TopicPartition> partitions;
+    private final AtomicInteger nextRecordId = new AtomicInteger();
+    private final AtomicLong nextCommitId = new AtomicLong();
+    private final AtomicLongArray acknowledgedEndOffsets;
+    private final AtomicReference<@Nullable Throwable> recorderFailure = new AtomicReference<>();
+    private volatile boolean loadRunning = true;
+
+    RecorderContext(RecorderConfig config, HistoryFile.Writer writer, List<Partition> partitions) {
+        this.config = config;
+        this.writer = writer;
+        this.partitions = partitions.stream()
+                .map(partition -> new TopicPartition(partition.topic(), partition.index()))
+                .toList();
+        acknowledgedEndOffsets = new AtomicLongArray(partitions.size());
+        writeEvent(new Event.Header(
+                System.currentTimeMillis(), REQUEST_TIMEOUT.toMillis(), partitions.toArray(Partition[]::new)));
+    }
+
+    static @Nullable Failure describeOutcome(@Nullable Throwable exception) {
+        return exception == null ? null : describeFailure(exception);
+    }
+
+    static Failure describeFailure(Throwable exception) {
+        if ((exception instanceof ExecutionException || exception instanceof CompletionException)
+                && exception.getCause() != null) {
+            return describeFailure(exception.getCause());
+        }
+        return new Failure(
+                exception.getClass().getSimpleName(),
+                exception instanceof RetriableException,
+                exception.getMessage() + (exception.getCause() == null ? "" : ": " + exception.getCause()));
+    }
+
+    long getTimeNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    void writeEvent(Event event) {
+        try {
+            writer.writeEvent(event);
+        } catch (IOException failure) {
+            // A client library would only log an exception from a callback.
+            reportRecorderFailure(failure);
+        }
+    }
+
+    void reportRecorderFailure(Throwable failure) {
+        recorderFailure.compareAndSet(null, failure);
+    }
+
+    void throwRecorderFailure() throws IOException {
+        Throwable failure = recorderFailure.get();
+        if (failure != null) {
+            throw new IOException("The recorder failed, so the history is incomplete: " + failure, failure);
+        }
+    }
+
+    Map<String, Object> createClientProperties(String client) {
+        Map<String, Object> properties = new HashMap<>();
+        properties.put("client.id", client);
+        properties.put("request.timeout.ms", (int) REQUEST_TIMEOUT.toMillis());
+        properties.put("socket.connection.setup.timeout.ms", 2000);
+        properties.put("socket.connection.setup.timeout.max.ms", 4000);
+        properties.put("metadata.max.age.ms", 10_000);
+        properties.put("enable.metrics.push", false);
+        properties.putAll(config.clientProperties());
+        return properties;
+    }
+
+    RandomGenerator createRandom(String client) {
+        return new SplittableRandom(config.seed() * 31 + client.hashCode());
+    }
+
+    List<TopicPartition> getPartitions() {
+        return partitions;
+    }
+
+    int getPartitionIndex(TopicPartition partition) {
+        return partitions.indexOf(partition);
+    }
+
+    int allocateRecordId() {
+        return nextRecordId.getAndIncrement();
+    }
+
+    long allocateCommitId() {
+        return nextCommitId.getAndIncrement();
+    }
+
+    /** Returns the highest end offset that an acks=all response has reported. */
+    long getAcknowledgedEndOffset(int partitionIndex) {
+        return acknowledgedEndOffsets.get(partitionIndex);
+    }
+
+    void advanceAcknowledgedEndOffset(int partitionIndex, long endOffset) {
+        acknowledgedEndOffsets.accumulateAndGet(partitionIndex, endOffset, Math::max);
+    }
+
+    boolean isLoadRunning() {
+        return loadRunning;
+    }
+
+    void stopLoad() {
+        loadRunning = false;
+    }
+}

@@ -1,0 +1,60 @@
+package io.tierlog.systemtests.history.recorder;
+
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.Event.Partition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+
+/** The topics of a recording. Their segments are small and leave the brokers soon, so that both tiers serve reads. */
+final class RecorderTopics {
+    private static final long SHORT_RETENTION_MS = 20_000;
+
+    private record Topic(
+            String suffix, int partitionCount, long retentionMs, int segmentBytes, long localRetentionMs) {}
+
+    private static final Topic TRIMMED = new Topic("trimmed", 3, Event.NONE, 128 << 10, 5000);
+    private static final List<Topic> TOPICS = List.of(
+            new Topic("evicted", 8, Event.NONE, 256 << 10, 1000),
+            new Topic("cached", 3, Event.NONE, 4 << 20, 60_000),
+            new Topic("expiring", 3, SHORT_RETENTION_MS, 64 << 10, 3000),
+            TRIMMED);
+
+    private RecorderTopics() {}
+
+    static List<Partition> createTopics(Admin admin, String namePrefix)
+            throws ExecutionException, InterruptedException {
+        List<NewTopic> newTopics = new ArrayList<>();
+        List<Partition> partitions = new ArrayList<>();
+        for (Topic topic : TOPICS) {
+            String name = namePrefix + "-" + topic.suffix();
+            newTopics.add(new NewTopic(name, topic.partitionCount(), (short) 3)
+                    .configs(Map.of(
+                            "min.insync.replicas",
+                            "2",
+                            "remote.storage.enable",
+                            "true",
+                            "segment.ms",
+                            "30000",
+                            "segment.bytes",
+                            Integer.toString(topic.segmentBytes()),
+                            "retention.ms",
+                            Long.toString(topic.retentionMs()),
+                            "local.retention.ms",
+                            Long.toString(topic.localRetentionMs()))));
+            IntStream.range(0, topic.partitionCount())
+                    .forEach(index -> partitions.add(new Partition(name, index, topic.retentionMs())));
+        }
+        admin.createTopics(newTopics).all().get();
+        return partitions;
+    }
+
+    /** Returns whether the workload calls DeleteRecords on {@code topic}. */
+    static boolean isTrimmed(String topic) {
+        return topic.endsWith("-" + TRIMMED.suffix());
+    }
+}

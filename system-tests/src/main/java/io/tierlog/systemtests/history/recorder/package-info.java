@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.systemtests.history.recorder;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,424 @@
+package io.tierlog.systemtests.history.checker;
+
+import static io.tierlog.systemtests.history.checker.ViolationKind.CHANGED_RECORD;
+import static io.tierlog.systemtests.history.checker.ViolationKind.CONFLICTING_RECORDS;
+import static io.tierlog.systemtests.history.checker.ViolationKind.EARLIEST_OFFSET_TOO_LOW;
+import static io.tierlog.systemtests.history.checker.ViolationKind.EVICTION_BEFORE_UPLOAD;
+import static io.tierlog.systemtests.history.checker.ViolationKind.LATEST_OFFSET_TOO_LOW;
+import static io.tierlog.systemtests.history.checker.ViolationKind.LOST_COMMIT;
+import static io.tierlog.systemtests.history.checker.ViolationKind.LOST_RECORD;
+import static io.tierlog.systemtests.history.checker.ViolationKind.MOVED_RECORD;
+import static io.tierlog.systemtests.history.checker.ViolationKind.NON_RETRIABLE_ERROR;
+import static io.tierlog.systemtests.history.checker.ViolationKind.NO_PROGRESS;
+import static io.tierlog.systemtests.history.checker.ViolationKind.REORDERED_RECORD;
+import static io.tierlog.systemtests.history.checker.ViolationKind.SKIPPED_OFFSET;
+import static io.tierlog.systemtests.history.checker.ViolationKind.TIERED_OFFSET_TOO_LOW;
+import static io.tierlog.systemtests.history.checker.ViolationKind.UNJUSTIFIED_DELETION;
+import static io.tierlog.systemtests.history.checker.ViolationKind.UNJUSTIFIED_OUT_OF_RANGE;
+import static io.tierlog.systemtests.history.checker.ViolationKind.UNSENT_COMMIT;
+import static io.tierlog.systemtests.history.checker.ViolationKind.UNSENT_RECORD;
+import static io.tierlog.systemtests.history.checker.ViolationKind.UNWRITTEN_OFFSET;
+import static io.tierlog.systemtests.history.checker.ViolationKind.WRONG_LEADER_EPOCH;
+import static io.tierlog.systemtests.history.checker.ViolationKind.WRONG_TIMESTAMP_OFFSET;
+import static io.tierlog.systemtests.history.event.Event.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierlog.systemtests.history.event.Checksums;
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.Event.Failure;
+import io.tierlog.systemtests.history.event.Event.QueryKind;
+import io.tierlog.systemtests.history.event.Event.Role;
+import io.tierlog.systemtests.history.event.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Histories of one partition that starts with records 0 to 2 at offsets 0 to 2. Each call takes the next second. */
+class HistoryCheckerTest {
+    private static final long SECOND_NANOS = 1_000_000_000;
+    private static final Failure TIMEOUT = new Failure("TimeoutException", true, "no response");
+    private static final String IDEMPOTENT = "idempotent";
+    private static final String ACKS_1 = "acks-1";
+    private static final String READER = "reader";
+    private static final String FINAL = "final";
+
+    @TempDir
+    Path directory;
+
+    private final List<Event> events = new ArrayList<>();
+    private long timeNanos;
+    private long retentionMs = NONE;
+    private int nextRecordId;
+
+    @BeforeEach
+    void writeThreeRecords() {
+        events.add(new Event.ClientStart(IDEMPOTENT, Role.IDEMPOTENT_PRODUCER));
+        events.add(new Event.ClientStart(ACKS_1, Role.LEADER_ACKNOWLEDGED_PRODUCER));
+        events.add(new Event.ClientStart(READER, Role.SEEKING_CONSUMER));
+        events.add(new Event.ClientStart(FINAL, Role.FINAL_CONSUMER));
+        IntStream.range(0, 3).forEach(offset -> addSend(IDEMPOTENT, offset));
+    }
+
+    @Test
+    void acceptsCorrectHistory() throws IOException {
+        addRead(READER, 1, 1, 2);
+        addAnswer(QueryKind.LATEST, 3);
+        addTimestampAnswer(QueryKind.TIMESTAMP, 5, 1, 10);
+        addTimestampAnswer(QueryKind.TIMESTAMP, 21, NONE, NONE);
+        addTimestampAnswer(QueryKind.MAX_TIMESTAMP, NONE, 2, 20);
+        addAnswer(QueryKind.EARLIEST_LOCAL, 2);
+        addAnswer(QueryKind.LATEST_TIERED, 1);
+        addRead(READER, 0, 0);
+        CheckReport report = finishHistory(0, 0, 1, 2);
+        assertThat(report.getViolationKinds()).isEmpty();
+        assertThat(report.getCounter(HistoryChecker.REMOTE_READS)).isEqualTo(1);
+    }
+
+    @Test
+    void acceptsEitherOutcomeOfUnconfirmedSends() throws IOException {
+        addSend(ACKS_1, 3);
+        addFailedSend(TIMEOUT);
+        addFailedSend(TIMEOUT);
+        assertThat(finishHistory(0, 0, 1, 2, 5).getViolationKinds()).isEmpty();
+    }
+
+    @Test
+    void acceptsOldAnswerToConcurrentQuery() throws IOException {
+        long startNanos = advanceTime();
+        addSend(IDEMPOTENT, 3);
+        events.add(new Event.OffsetQuery(QueryKind.LATEST, 0, startNanos, advanceTime(), NONE, 3, NONE, null));
+        assertThat(finishHistory(0, 0, 1, 2, 3).getViolationKinds()).isEmpty();
+    }
+
+    @Test
+    void detectsLostRecord() throws IOException {
+        assertThat(finishHistory(0, 0, 1).getViolationKinds())
+                .containsExactlyInAnyOrder(LOST_RECORD, LATEST_OFFSET_TOO_LOW);
+    }
+
+    @Test
+    void detectsUnacknowledgedRecordThatVanishesAfterRead() throws IOException {
+        addFailedSend(TIMEOUT);
+        addRead(READER, 3, 3);
+        assertThat(finishHistory(0, 0, 1, 2).getViolationKinds()).contains(LOST_RECORD);
+    }
+
+    @Test
+    void detectsTwoAcknowledgementsOfOneOffset() throws IOException {
+        addSend(IDEMPOTENT, 2);
+        assertThat(finishHistory(0, 0, 1, 2).getViolationKinds()).containsExactly(CONFLICTING_RECORDS);
+    }
+
+    @Test
+    void detectsReadersThatDisagree() throws IOException {
+        addFailedSend(TIMEOUT);
+        addFailedSend(TIMEOUT);
+        addRead(READER, 3, 3);
+        assertThat(finishHistory(0, 0, 1, 2, 4).getViolationKinds()).containsExactly(CONFLICTING_RECORDS);
+    }
+
+    @Test
+    void detectsDuplicateOfAcknowledgedRecord() throws IOException {
+        assertThat(finishHistory(0, 0, 1, 2, 2).getViolationKinds()).contains(UNWRITTEN_OFFSET);
+        addSend(ACKS_1, 3);
+        assertThat(finishHistory(0, 0, 1, 2, 2).getViolationKinds()).containsExactly(MOVED_RECORD);
+    }
+
+    @Test
+    void detectsDuplicateOfFailedSend() throws IOException {
+        addFailedSend(TIMEOUT);
+        addFailedSend(TIMEOUT);
+        assertThat(finishHistory(0, 0, 1, 2, 3, 3).getViolationKinds()).containsExactly(MOVED_RECORD);
+    }
+
+    @Test
+    void detectsAcks1RecordAtOtherOffset() throws IOException {
+        addSend(ACKS_1, 4);
+        assertThat(finishHistory(0, 0, 1, 2, 3).getViolationKinds()).containsExactly(MOVED_RECORD);
+    }
+
+    @Test
+    void detectsReorderingWithinProducer() throws IOException {
+        long startNanos = advanceTime();
+        events.add(new Event.Send(IDEMPOTENT, 0, startNanos, advanceTime(), 3, 3, 30, 4, null));
+        events.add(new Event.Send(IDEMPOTENT, 0, startNanos + 1, advanceTime(), 4, 4, 40, 3, null));
+        assertThat(finishHistory(0, 0, 1, 2, 4, 3).getViolationKinds()).containsExactly(REORDERED_RECORD);
+    }
+
+    @Test
+    void detectsReorderingInRealTime() throws IOException {
+        addSend(IDEMPOTENT, 4);
+        addSend(ACKS_1, 3);
+        assertThat(finishHistory(0, 0, 1, 2, 4, 3).getViolationKinds()).containsExactly(REORDERED_RECORD);
+    }
+
+    @Test
+    void detectsRecordThatWasNeverSent() throws IOException {
+        addRead(READER, 1, 77);
+        assertViolations(UNSENT_RECORD);
+    }
+
+    @Test
+    void detectsChangedContent() throws IOException {
+        events.add(new Event.Read(READER, 0, advanceTime(), advanceTime(), 1, 1, 0, false, new int[] {1}, 99));
+        assertViolations(CHANGED_RECORD);
+    }
+
+    @Test
+    void detectsChangedLeaderEpoch() throws IOException {
+        events.add(new Event.Read(READER, 0, advanceTime(), advanceTime(), 1, 1, 7, false, new int[] {1}, 1));
+        assertViolations(WRONG_LEADER_EPOCH);
+    }
+
+    @Test
+    void detectsSkippedOffset() throws IOException {
+        events.add(new Event.Read(READER, 0, advanceTime(), advanceTime(), 0, 1, 0, false, new int[] {1}, 1));
+        assertViolations(SKIPPED_OFFSET);
+    }
+
+    @Test
+    void detectsLatestOffsetBelowAcknowledgement() throws IOException {
+        addAnswer(QueryKind.LATEST, 2);
+        assertViolations(LATEST_OFFSET_TOO_LOW);
+    }
+
+    @Test
+    void detectsReadAboveHighWatermark() throws IOException {
+        addSend(ACKS_1, 3);
+        addRead(READER, 3, 3);
+        addAnswer(QueryKind.LATEST, 3);
+        assertThat(finishHistory(0, 0, 1, 2, 3).getViolationKinds()).containsExactly(LATEST_OFFSET_TOO_LOW);
+    }
+
+    @Test
+    void detectsLatestOffsetAheadOfSends() throws IOException {
+        addAnswer(QueryKind.LATEST, 4);
+        addSend(IDEMPOTENT, 3);
+        assertThat(finishHistory(0, 0, 1, 2, 3).getViolationKinds()).contains(UNWRITTEN_OFFSET);
+    }
+
+    @Test
+    void detectsEarliestOffsetBelowDeletion() throws IOException {
+        addDeletion(2, null);
+        addAnswer(QueryKind.EARLIEST, 1);
+        assertThat(finishHistory(2, 2).getViolationKinds()).containsExactly(EARLIEST_OFFSET_TOO_LOW);
+    }
+
+    @Test
+    void detectsDecreasingTieredOffset() throws IOException {
+        addAnswer(QueryKind.LATEST_TIERED, 1);
+        addAnswer(QueryKind.LATEST_TIERED, NONE);
+        assertViolations(TIERED_OFFSET_TOO_LOW);
+    }
+
+    @Test
+    void detectsEvictionBeforeUpload() throws IOException {
+        addAnswer(QueryKind.EARLIEST_LOCAL, 2);
+        addAnswer(QueryKind.LATEST_TIERED, 0);
+        assertViolations(EVICTION_BEFORE_UPLOAD);
+    }
+
+    @Test
+    void detectsTimestampAnswerThatSkipsRecord() throws IOException {
+        addTimestampAnswer(QueryKind.TIMESTAMP, 5, 2, 20);
+        assertViolations(WRONG_TIMESTAMP_OFFSET);
+    }
+
+    @Test
+    void detectsMissingTimestampAnswer() throws IOException {
+        addTimestampAnswer(QueryKind.TIMESTAMP, 20, NONE, NONE);
+        assertViolations(WRONG_TIMESTAMP_OFFSET);
+    }
+
+    @Test
+    void detectsWrongMaximumTimestamp() throws IOException {
+        addTimestampAnswer(QueryKind.MAX_TIMESTAMP, NONE, 1, 10);
+        assertViolations(WRONG_TIMESTAMP_OFFSET);
+    }
+
+    @Test
+    void acceptsEffectOfFailedDeletion() throws IOException {
+        addDeletion(2, TIMEOUT);
+        addOutOfRange(1);
+        assertThat(finishHistory(2, 2).getViolationKinds()).isEmpty();
+    }
+
+    @Test
+    void detectsDeletionBeyondRequest() throws IOException {
+        addDeletion(1, null);
+        assertThat(finishHistory(2, 2).getViolationKinds()).containsExactly(UNJUSTIFIED_DELETION);
+    }
+
+    @Test
+    void acceptsRetentionOnlyAfterItsPeriod() throws IOException {
+        retentionMs = 30_000;
+        assertThat(finishHistory(2, 2).getViolationKinds()).containsExactly(UNJUSTIFIED_DELETION);
+        timeNanos += 30 * SECOND_NANOS;
+        assertThat(finishHistory(2, 2).getViolationKinds()).isEmpty();
+    }
+
+    @Test
+    void detectsOutOfRangeAtLogEnd() throws IOException {
+        addOutOfRange(3);
+        assertViolations(UNJUSTIFIED_OUT_OF_RANGE);
+    }
+
+    @Test
+    void detectsOutOfRangeBeforeDeletion() throws IOException {
+        addOutOfRange(1);
+        addDeletion(2, null);
+        assertThat(finishHistory(2, 2).getViolationKinds()).containsExactly(UNJUSTIFIED_OUT_OF_RANGE);
+    }
+
+    @Test
+    void detectsNonRetriableError() throws IOException {
+        addFailedSend(new Failure("UnknownServerException", false, ""));
+        assertViolations(NON_RETRIABLE_ERROR);
+    }
+
+    @Test
+    void detectsCorruptionError() throws IOException {
+        events.add(new Event.FailedPoll(
+                READER, advanceTime(), advanceTime(), new Failure("CorruptRecordException", true, "")));
+        assertViolations(NON_RETRIABLE_ERROR);
+    }
+
+    @Test
+    void acceptsLateEffectOfFailedCommit() throws IOException {
+        addCommitFetch(NONE);
+        addCommit(1, TIMEOUT);
+        addCommit(2, null);
+        addCommitFetch(2);
+        addCommitFetch(1);
+        assertViolations();
+    }
+
+    @Test
+    void detectsOverwrittenCommit() throws IOException {
+        addCommit(1, null);
+        addCommit(2, null);
+        addCommitFetch(1);
+        assertViolations(LOST_COMMIT);
+    }
+
+    @Test
+    void detectsCommitThatVanishesAfterFetch() throws IOException {
+        addCommit(1, TIMEOUT);
+        addCommitFetch(1);
+        addCommitFetch(NONE);
+        assertViolations(LOST_COMMIT);
+    }
+
+    @Test
+    void detectsCommitThatWasNeverSent() throws IOException {
+        addCommitFetch(2);
+        assertViolations(UNSENT_COMMIT);
+    }
+
+    @Test
+    void detectsStall() throws IOException {
+        timeNanos += HistoryChecker.DEFAULT_MAX_STALL.toNanos();
+        assertViolations(NO_PROGRESS);
+    }
+
+    @Test
+    void detectsLiveConsumerThatStopsEarly() throws IOException {
+        events.add(new Event.ClientStart("live", Role.LIVE_CONSUMER));
+        addRead("live", 0, 0, 1);
+        assertViolations(NO_PROGRESS);
+    }
+
+    @Test
+    void refusesIncompleteHistory() {
+        assertThatThrownBy(this::checkEvents).hasMessageContaining("incomplete");
+    }
+
+    private long advanceTime() {
+        timeNanos += SECOND_NANOS / 2;
+        return timeNanos;
+    }
+
+    /** A record's checksum is its identifier, and its timestamp ten times that. */
+    private void addSend(String client, long offset) {
+        int recordId = nextRecordId++;
+        events.add(new Event.Send(
+                client, 0, advanceTime(), advanceTime(), recordId, recordId, recordId * 10L, offset, null));
+    }
+
+    private void addFailedSend(Failure failure) {
+        int recordId = nextRecordId++;
+        events.add(new Event.Send(
+                IDEMPOTENT, 0, advanceTime(), advanceTime(), recordId, recordId, recordId * 10L, NONE, failure));
+    }
+
+    private void addRead(String client, long offset, int... recordIds) {
+        long checksum = 0;
+        for (int recordId : recordIds) {
+            checksum = Checksums.appendChecksum(checksum, recordId);
+        }
+        events.add(
+                new Event.Read(client, 0, advanceTime(), advanceTime(), offset, offset, 0, false, recordIds, checksum));
+    }
+
+    private void addAnswer(QueryKind kind, long offset) {
+        addTimestampAnswer(kind, NONE, offset, NONE);
+    }
+
+    private void addTimestampAnswer(QueryKind kind, long targetTimestamp, long offset, long timestamp) {
+        events.add(
+                new Event.OffsetQuery(kind, 0, advanceTime(), advanceTime(), targetTimestamp, offset, timestamp, null));
+    }
+
+    private void addDeletion(long offset, Failure failure) {
+        events.add(new Event.DeleteRecords(
+                0, advanceTime(), advanceTime(), offset, failure == null ? offset : NONE, failure));
+    }
+
+    private void addOutOfRange(long offset) {
+        events.add(new Event.OutOfRange(READER, 0, advanceTime(), advanceTime(), offset, false));
+    }
+
+    private void addCommit(long offset, Failure failure) {
+        events.add(new Event.Commit("group", 0, advanceTime(), advanceTime(), offset, offset, failure));
+    }
+
+    private void addCommitFetch(long offset) {
+        events.add(new Event.CommitFetch("group", 0, advanceTime(), advanceTime(), offset, offset, null));
+    }
+
+    private void assertViolations(ViolationKind... expectedKinds) throws IOException {
+        assertThat(finishHistory(0, 0, 1, 2).getViolationKinds()).containsExactlyInAnyOrder(expectedKinds);
+    }
+
+    /** Checks the events so far, followed by a final read of {@code recordIds} from {@code startOffset}. */
+    private CheckReport finishHistory(long startOffset, int... recordIds) throws IOException {
+        int eventCount = events.size();
+        events.add(new Event.LoadEnd(advanceTime()));
+        events.add(new Event.FinalReadStart(advanceTime()));
+        addRead(FINAL, startOffset, recordIds);
+        addAnswer(QueryKind.LATEST, startOffset + recordIds.length);
+        addAnswer(QueryKind.EARLIEST, startOffset);
+        events.add(new Event.HistoryEnd());
+        CheckReport report = checkEvents();
+        events.subList(eventCount, events.size()).clear();
+        return report;
+    }
+
+    private CheckReport checkEvents() throws IOException {
+        Path file = directory.resolve(timeNanos + ".gz");
+        try (HistoryFile.Writer writer = new HistoryFile.Writer(file)) {
+            writer.writeEvent(
+                    new Event.Header(0, 5000, new Event.Partition[] {new Event.Partition("topic", 0, retentionMs)}));
+            for (Event event : events) {
+                writer.writeEvent(event);
+            }
+        }
+        return HistoryChecker.checkHistory(file, HistoryChecker.DEFAULT_MAX_STALL);
+    }
+}
