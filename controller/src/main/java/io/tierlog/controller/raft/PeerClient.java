@@ -21,14 +21,15 @@ import java.util.concurrent.TimeoutException;
 
 /** Calls the Raft ports of controllers, over one connection per address. Thread-safe; {@code loop} owns the state. */
 final class PeerClient {
-    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
     private final NodeEnvironment environment;
     private final EventLoop loop;
+    private final Duration reportTimeout;
     private final Map<Endpoint, PeerConnection> connections = new HashMap<>();
     private long nextCallId;
 
-    PeerClient(NodeEnvironment environment, EventLoop loop) {
+    PeerClient(NodeEnvironment environment, EventLoop loop, Duration reportTimeout) {
+        this.reportTimeout = reportTimeout;
         this.environment = environment;
         this.loop = loop;
     }
@@ -40,7 +41,7 @@ final class PeerClient {
     }
 
     MemberReport fetchReport(Endpoint address) throws IOException {
-        return callPeer(address, new PeerMessage.GetReport(), PeerMessage.Report.class, REPORT_TIMEOUT)
+        return callPeer(address, new PeerMessage.GetReport(), PeerMessage.Report.class, reportTimeout)
                 .report();
     }
 
@@ -48,10 +49,10 @@ final class PeerClient {
     Map<Endpoint, MemberReport> fetchReports(Collection<Endpoint> addresses) throws InterruptedIOException {
         Map<Endpoint, CompletableFuture<PeerMessage>> calls = new LinkedHashMap<>();
         addresses.forEach(address ->
-                calls.computeIfAbsent(address, _ -> startCall(address, new PeerMessage.GetReport(), REPORT_TIMEOUT)));
+                calls.computeIfAbsent(address, _ -> startCall(address, new PeerMessage.GetReport(), reportTimeout)));
         Map<Endpoint, MemberReport> reports = new LinkedHashMap<>();
         for (Map.Entry<Endpoint, CompletableFuture<PeerMessage>> call : calls.entrySet()) {
-            if (awaitMessage(call.getValue(), REPORT_TIMEOUT) instanceof PeerMessage.Report(MemberReport report)) {
+            if (awaitMessage(call.getValue(), reportTimeout) instanceof PeerMessage.Report(MemberReport report)) {
                 reports.put(call.getKey(), report);
             }
         }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows and changes the controller quorum. Every call blocks. Thread-safe. */
 public final class QuorumClient {
+    /** Includes the time in which a new JVM loads its network and codec classes. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Duration OVERRIDE_TIMEOUT = Duration.ofSeconds(10);
 
     /**
@@ -34,7 +37,8 @@ public final class QuorumClient {
 
     /** Creates a client of the quorum to which at least one of the controller RPC addresses {@code controllers} belongs. */
     public QuorumClient(NodeEnvironment environment, Collection<Endpoint> controllers) {
-        this.client = new PeerClient(environment, environment.threads().createEventLoop("quorum-client"));
+        this.client =
+                new PeerClient(environment, environment.threads().createEventLoop("quorum-client"), REPORT_TIMEOUT);
         this.seedAddresses =
                 controllers.stream().map(QuorumMember::toRaftAddress).toList();
     }

@@ -41,6 +41,8 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
     /** The time for a new member to receive the snapshot and the log. */
     static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofSeconds(60);
 
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+
     private final NodeEnvironment environment;
     private final RaftConfig config;
     private final RaftDirectory directory;
@@ -65,7 +67,7 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         this.config = config;
         this.directory = new RaftDirectory(environment.disk(), config.dataDirectory());
         this.loop = environment.threads().createEventLoop("raft");
-        this.client = new PeerClient(environment, loop);
+        this.client = new PeerClient(environment, loop, REPORT_TIMEOUT);
         this.server = new PeerServer(loop, this::handleRequest);
         this.membershipChanger = new MembershipChanger(config, client);
     }

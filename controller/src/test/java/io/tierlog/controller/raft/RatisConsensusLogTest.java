@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +32,10 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** The tests run concurrently, because they mostly wait for timeouts. */
 @Execution(ExecutionMode.CONCURRENT)
 class RatisConsensusLogTest {
+    /** Each port is used once, and lies below the ranges that the system tests reserve. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(2000, 8000));
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(150);
 
@@ -425,11 +430,11 @@ class RatisConsensusLogTest {
 
     private static Endpoint findFreeAddress() {
         while (true) {
-            try (ServerSocket socket = new ServerSocket(
-                    ThreadLocalRandom.current().nextInt(20_000, 32_000), 1, InetAddress.getLoopbackAddress())) {
+            try (ServerSocket socket =
+                    new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
                 return new Endpoint("127.0.0.1", socket.getLocalPort());
             } catch (IOException e) {
-                // The port is in use; another one is drawn.
+                // The port is in use; the next one is tried.
             }
         }
     }

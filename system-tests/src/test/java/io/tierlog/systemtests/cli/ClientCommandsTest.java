@@ -179,14 +179,28 @@ class ClientCommandsTest {
     void listsDescribesAndResetsGroup() throws Exception {
         clients.createTieredTopic("invoices", 1);
         clients.produceValues(new TopicPartition("invoices", 0), List.of("a", "b", "c"));
-        assertThat(runCommand("consume --topic invoices --group billing --max-records 2").requireSuccess().stdout()).isEqualTo("a\nb\n");
+        assertThat(runCommand("consume --topic invoices --group billing --max-records 2")
+                        .requireSuccess()
+                        .stdout())
+                .isEqualTo("a\nb\n");
         assertThat(runForJson("group list").findValuesAsText("group")).contains("billing");
 
-        runCommand("group reset-offsets --group billing --topic invoices --to earliest --dry-run").requireSuccess();
-        assertThat(runForJson("group describe --group billing").at("/partitions/0/lag").asLong()).isEqualTo(1);
-        runCommand("group reset-offsets --group billing --topic invoices --to 1").requireSuccess();
-        assertThat(runCommand("consume --topic invoices --group billing").requireSuccess().stdout()).isEqualTo("b\nc\n");
-        assertThat(runCommand("group describe --group missing").requireExitCode(1).stderr()).contains("missing");
+        runCommand("group reset-offsets --group billing --topic invoices --to earliest --dry-run")
+                .requireSuccess();
+        assertThat(runForJson("group describe --group billing")
+                        .at("/partitions/0/lag")
+                        .asLong())
+                .isEqualTo(1);
+        runCommand("group reset-offsets --group billing --topic invoices --to 1")
+                .requireSuccess();
+        assertThat(runCommand("consume --topic invoices --group billing")
+                        .requireSuccess()
+                        .stdout())
+                .isEqualTo("b\nc\n");
+        assertThat(runCommand("group describe --group missing")
+                        .requireExitCode(1)
+                        .stderr())
+                .contains("missing");
     }
 
     private static CommandResult runCommand(String commandLine) throws Exception {
