@@ -13,6 +13,7 @@ import io.tierlog.metadata.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -79,16 +80,22 @@ public final class GroupCoordinator {
                 GroupOperation.createDeferred(table -> MembershipRequests.joinGroup(table, origin, request)));
     }
 
+    /** During a load the member is told to join again, since clients do not retry this request. */
     public CompletableFuture<SyncGroupResponseData> syncGroup(SyncGroupRequestData request) {
-        return submitRequest(
-                request.groupId(),
-                GroupOperation.createDeferred(table -> MembershipRequests.syncGroup(table, request)));
+        return answerDuringLoad(
+                submitRequest(
+                        request.groupId(),
+                        GroupOperation.createDeferred(table -> MembershipRequests.syncGroup(table, request))),
+                () -> new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
     }
 
+    /** During a load a heartbeat succeeds, since some clients would leave the group. It grants nothing: commits are checked. */
     public CompletableFuture<HeartbeatResponseData> handleHeartbeat(HeartbeatRequestData request) {
-        return submitRequest(
-                request.groupId(),
-                GroupOperation.createWrite(table -> MembershipRequests.handleHeartbeat(table, request)));
+        return answerDuringLoad(
+                submitRequest(
+                        request.groupId(),
+                        GroupOperation.createWrite(table -> MembershipRequests.handleHeartbeat(table, request))),
+                HeartbeatResponseData::new);
     }
 
     /** Removes the members of {@code request}, which has the form of version 3 or later. */
@@ -153,6 +160,13 @@ public final class GroupCoordinator {
         // NOT_COORDINATOR means nothing to a client that asks every broker.
         return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(new RequestException(
                 Errors.COORDINATOR_LOAD_IN_PROGRESS, "Some groups are unavailable: " + failure.getMessage())));
+    }
+
+    private static <T> CompletableFuture<T> answerDuringLoad(CompletableFuture<T> response, Supplier<T> answer) {
+        return response.exceptionallyCompose(failure ->
+                failure instanceof RequestException refusal && refusal.getError() == Errors.COORDINATOR_LOAD_IN_PROGRESS
+                        ? CompletableFuture.completedFuture(answer.get())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private void applyImage(MetadataImage image, ShardCoordinator shardCoordinator) {

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "benchmark",
         description = "Verified, open-loop benchmarks. See docs/benchmarks.md.",
-        subcommands = {RunCommand.class, CompareCommand.class, ReportCommand.class})
+        subcommands = {RunCommand.class, GroupsCommand.class, CompareCommand.class, ReportCommand.class})
 public final class BenchmarkMain {
     @Option(
             names = {"-h", "--help"},

@@ -62,6 +62,8 @@ public final class ClassicGroup implements Membership {
                     : replaceStaticMember(existing, origin, request, protocols);
         }
         if (!hasMemberId && instanceId == null && JoinGroupRequest.requiresKnownMemberId(origin.version())) {
+            // Keeps a new group from expiring before its first member returns.
+            rebalancer.updateChangeTime();
             return CompletableFuture.completedFuture(new JoinGroupResponseData()
                     .setErrorCode(Errors.MEMBER_ID_REQUIRED.code())
                     .setMemberId(members.reserveMemberId(origin.clientId(), request.sessionTimeoutMs())));

@@ -40,7 +40,6 @@ final class Rebalancer {
         this.members = members;
         this.phaseDeadline = context.createDeadline(this::expirePhase);
         this.initialDelay = context.createDeadline(this::completeJoinsIfReady);
-        this.changeTimeMs = context.getImage().clusterTimeMs();
     }
 
     GroupState getState() {
@@ -61,6 +60,10 @@ final class Rebalancer {
 
     long getChangeTimeMs() {
         return changeTimeMs;
+    }
+
+    void updateChangeTime() {
+        changeTimeMs = context.getImage().clusterTimeMs();
     }
 
     boolean isLeader(ClassicMember member) {
@@ -252,7 +255,7 @@ final class Rebalancer {
 
     private void changeState(GroupState newState) {
         state = newState;
-        changeTimeMs = context.getImage().clusterTimeMs();
+        updateChangeTime();
         writeGroup();
         if (state == GroupState.EMPTY || state == GroupState.STABLE) {
             phaseDeadline.cancel();

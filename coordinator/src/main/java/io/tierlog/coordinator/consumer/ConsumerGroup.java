@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class ConsumerGroup implements Membership {
     private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroup.class);
     private static final int MEMBER_BYTES = 2048;
+    private static final int PARTITION_BYTES = 192;
 
     private final GroupContext context;
     private final String groupId;
@@ -79,7 +80,11 @@ public final class ConsumerGroup implements Membership {
         boolean changed = updateMember(member, request) || joining;
         member.session.setTimeout(context.getConfig().sessionTimeout().toMillis());
         updateTargets();
-        boolean reconciled = reconciler.reconcileMember(member, assignmentEpoch, reportedPartitions);
+        if (joining) {
+            reconciler.trimToTarget(member);
+        }
+        boolean reconciled =
+                reconciler.reconcileMember(member, assignmentEpoch, reportedPartitions, context.getMonotonicNanos());
         if (changed || reconciled) {
             member.acknowledgedEpoch = request.memberEpoch();
             writeMember(member);
@@ -104,10 +109,10 @@ public final class ConsumerGroup implements Membership {
         return Errors.NONE;
     }
 
-    /** Throws unless {@code memberId} is a member in {@code memberEpoch}. */
+    /** Throws unless {@code memberId} is a member that has reached {@code memberEpoch}. An older epoch may read. */
     public void validateOffsetFetch(String memberId, int memberEpoch) {
         ConsumerMember member = requireMember(memberId, null);
-        if (memberEpoch != member.epoch) {
+        if (memberEpoch > member.epoch) {
             throw createEpochException(Errors.STALE_MEMBER_EPOCH, member, memberEpoch);
         }
     }
@@ -128,7 +133,7 @@ public final class ConsumerGroup implements Membership {
         changeTimeMs = record.clusterTimeMs();
         groupEpoch = record.groupEpoch();
         assignmentEpoch = record.assignmentEpoch();
-        partitionCounts = record.partitionCounts();
+        setPartitionCounts(record.partitionCounts());
     }
 
     public void replayMember(GroupRecord.ConsumerMemberChanged record) {
@@ -153,7 +158,7 @@ public final class ConsumerGroup implements Membership {
     public void resumeMembers() {
         for (ConsumerMember member : members.values()) {
             member.session.setTimeout(context.getConfig().sessionTimeout().toMillis());
-            reconciler.resumeMember(member);
+            reconciler.resumeMember(member, context.getMonotonicNanos());
         }
     }
 
@@ -164,7 +169,9 @@ public final class ConsumerGroup implements Membership {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        setPartitionCounts(new TreeMap<>());
+    }
 
     @Override
     public GroupType getType() {
@@ -318,10 +325,12 @@ public final class ConsumerGroup implements Membership {
     @SuppressWarnings("ReferenceEquality") // Most heartbeats find the same map, and need not compare its entries.
     private void updateTargets() {
         SortedMap<UUID, Integer> currentCounts = subscriptions.resolvePartitionCounts();
-        boolean topicsChanged = currentCounts != partitionCounts && !currentCounts.equals(partitionCounts);
-        partitionCounts = currentCounts;
-        if (topicsChanged) {
-            raiseGroupEpoch();
+        if (currentCounts != partitionCounts) {
+            boolean topicsChanged = !currentCounts.equals(partitionCounts);
+            setPartitionCounts(currentCounts);
+            if (topicsChanged) {
+                raiseGroupEpoch();
+            }
         }
         // When many members join at once, one run of the assignor serves all that arrived within the interval.
         if (groupEpoch > assignmentEpoch
@@ -330,6 +339,15 @@ public final class ConsumerGroup implements Membership {
             nextAssignmentNanos = context.getMonotonicNanos()
                     + context.getConfig().assignmentInterval().toNanos();
         }
+    }
+
+    private void setPartitionCounts(SortedMap<UUID, Integer> counts) {
+        context.addStateBytes(PARTITION_BYTES * (sumCounts(counts) - sumCounts(partitionCounts)));
+        partitionCounts = counts;
+    }
+
+    private static long sumCounts(Map<UUID, Integer> counts) {
+        return counts.values().stream().mapToLong(Integer::longValue).sum();
     }
 
     private void computeTargets() {
@@ -398,6 +416,9 @@ public final class ConsumerGroup implements Membership {
     private void evictMember(ConsumerMember member, String reason) {
         LOG.info("Removing memberId={} from groupId={}, because {}", member.getMemberId(), groupId, reason);
         removeMember(member);
+        if (members.isEmpty()) {
+            setPartitionCounts(new TreeMap<>());
+        }
         raiseGroupEpoch();
     }
 

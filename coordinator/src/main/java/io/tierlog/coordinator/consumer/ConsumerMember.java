@@ -39,6 +39,11 @@ final class ConsumerMember {
     /** The epoch that the member had reported when it got {@link #epoch}; it reports that again if the response was lost. */
     int acknowledgedEpoch;
 
+    /** Whether the member's report lacked all of {@link #revoking} when the revocation started, and it has sent none since. */
+    boolean revokingUnreported;
+
+    long revocationStartNanos;
+
     ConsumerMember(
             GroupContext context,
             MemberIdentity identity,
@@ -79,10 +84,12 @@ final class ConsumerMember {
                 acknowledgedEpoch,
                 listPartitions(assigned),
                 listPartitions(revoking),
+                revokingUnreported,
                 List.copyOf(target));
     }
 
     void restoreState(GroupRecord.ConsumerMemberChanged record) {
+        revokingUnreported = record.revokingUnreported();
         rackId = record.rackId();
         rebalanceTimeoutMs = record.rebalanceTimeoutMs();
         epoch = record.memberEpoch();

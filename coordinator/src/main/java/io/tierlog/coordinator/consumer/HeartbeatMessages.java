@@ -2,10 +2,10 @@ package io.tierlog.coordinator.consumer;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.assignor.Assignor;
 import io.tierlog.coordinator.log.GroupRecord.Subscription;
 import io.tierlog.coordinator.membership.GroupContext;
-import io.tierlog.coordinator.membership.TopicIds;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

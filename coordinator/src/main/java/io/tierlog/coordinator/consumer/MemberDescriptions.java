@@ -1,8 +1,8 @@
 package io.tierlog.coordinator.consumer;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.log.GroupRecord;
-import io.tierlog.coordinator.membership.TopicIds;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.Collection;

@@ -1,6 +1,8 @@
 package io.tierlog.coordinator.consumer;
 
 import io.tierlog.common.PartitionId;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  * what it loses, then enters the assignment epoch, and gets each new partition once that is free. Owned by the shard.
  */
 final class Reconciler {
+    /**
+     * How long a partition stays with a member whose report lacked it when its revocation started. Either the member is about
+     * to start using it, from an assignment that it has not processed yet, and will report that; or it missed that assignment,
+     * and will report nothing.
+     */
+    private static final Duration UNREPORTED_RELEASE_DELAY = Duration.ofSeconds(3);
+
     /** The partitions that some member has as assigned or revoking. */
     private final Set<PartitionId> heldPartitions = new HashSet<>();
 
@@ -18,18 +27,26 @@ final class Reconciler {
      *
      * @param reportedPartitions what the member says that it owns, or null if that is unchanged
      */
-    boolean reconcileMember(ConsumerMember member, int assignmentEpoch, @Nullable Set<PartitionId> reportedPartitions) {
+    boolean reconcileMember(
+            ConsumerMember member, int assignmentEpoch, @Nullable Set<PartitionId> reportedPartitions, long nowNanos) {
         if (member.isReconciled(assignmentEpoch)) {
             return false;
         }
-        boolean changed = completeRevocation(member, reportedPartitions);
-        if (member.revoking.isEmpty() && startRevocation(member)) {
-            changed = true;
-            // The member never acknowledges the loss of a partition whose assignment it has missed.
-            completeRevocation(member, reportedPartitions);
-        }
+        boolean changed = false;
         if (!member.revoking.isEmpty()) {
-            return changed;
+            if (!hasReleasedPartitions(member, reportedPartitions, nowNanos)) {
+                boolean firstReport = member.revokingUnreported && reportedPartitions != null;
+                member.revokingUnreported &= !firstReport;
+                return firstReport;
+            }
+            completeRevocation(member);
+            changed = true;
+        }
+        if (startRevocation(member)) {
+            member.revokingUnreported =
+                    reportedPartitions != null && Collections.disjoint(reportedPartitions, member.revoking.keySet());
+            member.revocationStartNanos = nowNanos;
+            return true;
         }
         changed |= member.epoch != assignmentEpoch;
         member.epoch = assignmentEpoch;
@@ -45,7 +62,7 @@ final class Reconciler {
     /** Frees everything outside the target of a member that uses no partition. */
     void trimToTarget(ConsumerMember member) {
         startRevocation(member);
-        completeRevocation(member, Set.of());
+        completeRevocation(member);
     }
 
     /** Gives the assignment of a departed static member to its successor. */
@@ -61,7 +78,8 @@ final class Reconciler {
     }
 
     /** Registers the partitions of a loaded member. */
-    void resumeMember(ConsumerMember member) {
+    void resumeMember(ConsumerMember member, long nowNanos) {
+        member.revocationStartNanos = nowNanos;
         heldPartitions.addAll(member.assigned.keySet());
         heldPartitions.addAll(member.revoking.keySet());
         if (!member.revoking.isEmpty()) {
@@ -83,15 +101,18 @@ final class Reconciler {
         return true;
     }
 
-    private boolean completeRevocation(ConsumerMember member, @Nullable Set<PartitionId> reportedPartitions) {
-        if (member.revoking.isEmpty()
-                || reportedPartitions == null
-                || member.revoking.keySet().stream().anyMatch(reportedPartitions::contains)) {
-            return false;
-        }
+    private static boolean hasReleasedPartitions(
+            ConsumerMember member, @Nullable Set<PartitionId> reportedPartitions, long nowNanos) {
+        return reportedPartitions == null
+                ? member.revokingUnreported
+                        && nowNanos - member.revocationStartNanos >= UNREPORTED_RELEASE_DELAY.toNanos()
+                : Collections.disjoint(reportedPartitions, member.revoking.keySet());
+    }
+
+    private void completeRevocation(ConsumerMember member) {
         member.revoking.keySet().forEach(heldPartitions::remove);
         member.revoking.clear();
         member.revocation.cancel();
-        return true;
+        member.revokingUnreported = false;
     }
 }

@@ -29,11 +29,13 @@ final class SubscriptionIndex {
         Set<UUID> topicIds = Set.of();
         private final @Nullable TopicPattern pattern;
         private @Nullable Map<String, UUID> resolvedNames;
+        private final long sizeBytes;
         private int memberCount;
 
         private Entry(Subscription subscription) {
             this.subscription = subscription;
             this.pattern = subscription.regex().isEmpty() ? null : new TopicPattern(subscription.regex());
+            this.sizeBytes = estimateBytes(subscription) + (pattern == null ? 0 : pattern.estimateBytes());
         }
 
         @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
@@ -74,13 +76,13 @@ final class SubscriptionIndex {
 
     /** Returns by how much {@link #retainEntry} would grow the state. */
     long estimateGrowthBytes(Entry entry) {
-        return entry.memberCount == 0 ? estimateBytes(entry.subscription) : 0;
+        return entry.memberCount == 0 ? entry.sizeBytes : 0;
     }
 
     void retainEntry(Entry entry) {
         if (entry.memberCount++ == 0) {
             entries.put(entry.subscription, entry);
-            context.addStateBytes(estimateBytes(entry.subscription));
+            context.addStateBytes(entry.sizeBytes);
             resolvedTopics = null;
         }
     }
@@ -88,7 +90,7 @@ final class SubscriptionIndex {
     void releaseEntry(Entry entry) {
         if (--entry.memberCount == 0) {
             entries.remove(entry.subscription);
-            context.addStateBytes(-estimateBytes(entry.subscription));
+            context.addStateBytes(-entry.sizeBytes);
             resolvedTopics = null;
         }
     }

@@ -12,6 +12,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** A regular-expression subscription. RE2/J matches in linear time, and each topic name is matched only once. */
 final class TopicPattern {
     private static final int MAX_LENGTH = 2048;
+    private static final int INSTRUCTION_BYTES = 64;
 
     /** RE2/J expands counted repetitions without a limit, so that nested ones could exhaust the heap. */
     private static final long MAX_EXPANDED_LENGTH = 100_000;
@@ -36,6 +37,11 @@ final class TopicPattern {
             throw new RequestException(
                     Errors.INVALID_REGULAR_EXPRESSION, "regex=%s is invalid: %s".formatted(regex, e.getDescription()));
         }
+    }
+
+    /** Returns an upper bound of the heap that the compiled expression takes. */
+    long estimateBytes() {
+        return (long) (estimateExpandedLength(pattern.pattern()) * INSTRUCTION_BYTES);
     }
 
     /** Returns those of the immutable {@code topicNames} that match as a whole, except the offsets topic. */

@@ -76,6 +76,7 @@ public sealed interface GroupRecord {
             int acknowledgedEpoch,
             List<OwnedPartition> assignedPartitions,
             List<OwnedPartition> revokingPartitions,
+            boolean revokingUnreported,
             List<PartitionId> targetPartitions)
             implements GroupRecord {}
 }

@@ -76,10 +76,6 @@ public final class GroupContext {
         List.copyOf(activeDeadlines).forEach(Deadline::cancel);
     }
 
-    public long getStateBytes() {
-        return stateBytes;
-    }
-
     public void addStateBytes(long deltaBytes) {
         stateBytes += deltaBytes;
     }

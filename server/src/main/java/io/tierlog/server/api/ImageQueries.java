@@ -2,6 +2,7 @@ package io.tierlog.server.api;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.TopicIds;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
@@ -19,11 +20,11 @@ public final class ImageQueries {
     private ImageQueries() {}
 
     public static Uuid convertToKafkaId(UUID id) {
-        return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+        return TopicIds.convertToKafkaId(id);
     }
 
     public static UUID convertFromKafkaId(Uuid id) {
-        return new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits());
+        return TopicIds.convertFromKafkaId(id);
     }
 
     public static String formatClusterId(MetadataImage image) {

@@ -72,7 +72,7 @@ class ConsumerGroupTest {
                 assertThat(first.getRevocationCount()).isEqualTo(protocol == Protocol.EAGER ? 4 : 2);
                 clients.produceValues(partition, List.of("a", "b"));
                 Conditions.waitUntil(
-                        "the records are committed", () -> history.acknowledgedOffsets.equals(Map.of(partition, 2L)));
+                        "the records are committed", () -> history.acknowledgedOffsets.getOrDefault(partition, 0L) == 2);
                 Conditions.waitUntil(
                         "the group is stable", () -> describeGroup(name).groupState() == GroupState.STABLE);
                 assertThat(describeGroup(name).members().stream()

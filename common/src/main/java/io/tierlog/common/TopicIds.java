@@ -1,6 +1,5 @@
-package io.tierlog.coordinator.membership;
+package io.tierlog.common;
 
-import io.tierlog.common.PartitionId;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.group;
+
+import org.jspecify.annotations.NullMarked;

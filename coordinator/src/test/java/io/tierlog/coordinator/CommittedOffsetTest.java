@@ -1,0 +1,214 @@
+package io.tierlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.coordinator.FakeBroker.AppendFault;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+class CommittedOffsetTest {
+    private final FakeBroker broker = new FakeBroker();
+
+    @Test
+    void showsNeitherAcknowledgementNorOffsetBeforeCommit() {
+        broker.nextAppendFault = AppendFault.STALLED;
+        var commit = broker.commitOffset("billing", 5);
+        var fetch = broker.fetchOffset("billing");
+        broker.runFor(1000);
+        assertThat(commit).isNotDone();
+        assertThat(fetch).isNotDone();
+
+        broker.changeLeader();
+        assertThat(broker.awaitRefusal(commit)).isEqualTo(Errors.NOT_COORDINATOR);
+        assertThat(broker.awaitRefusal(fetch)).isEqualTo(Errors.NOT_COORDINATOR);
+    }
+
+    @Test
+    void answersNoFetchWithoutConfirmedLeadership() {
+        broker.confirmsLeadership = false;
+        var fetch = broker.fetchOffset("billing");
+        broker.runFor(1000);
+        assertThat(fetch).isNotDone();
+
+        broker.changeLeader();
+        assertThat(broker.awaitRefusal(broker.fetchOffset("billing"))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+
+    @Test
+    void sharesAppendsAndConfirmationsAmongConcurrentRequests() {
+        FakeBroker large = new FakeBroker(1, CoordinatorConfig.createDefault());
+        large.confirmationCount = 0;
+        IntStream.range(0, 200)
+                .mapToObj(index -> large.commitOffset("group-" + index, index))
+                .toList()
+                .forEach(large::await);
+        var fetches = IntStream.range(0, 200)
+                .mapToObj(index -> large.fetchOffset("group-" + index))
+                .toList();
+        assertThat(fetches.stream().map(large::await))
+                .isEqualTo(LongStream.range(0, 200).boxed().toList());
+        assertThat(large.batches.size()).isLessThan(10);
+        assertThat(large.confirmationCount).isLessThan(10);
+    }
+
+    @Test
+    void reloadsBatchThatTimedOutAboveHighWatermark() {
+        broker.await(broker.commitOffset("billing", 5));
+        broker.nextAppendFault = AppendFault.TIMED_OUT;
+        assertThat(broker.awaitRefusal(broker.commitOffset("billing", 6))).isEqualTo(Errors.NOT_COORDINATOR);
+        broker.waitUntilLoaded();
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(6);
+
+        broker.nextAppendFault = AppendFault.REFUSED;
+        broker.awaitRefusal(broker.commitOffset("billing", 7));
+        broker.waitUntilLoaded();
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(6);
+    }
+
+    @Test
+    void writesNothingWhenLeaderChanges() {
+        broker.await(broker.commitOffset("billing", 5));
+        int batchCount = broker.batches.size();
+        broker.failOver();
+        broker.runFor(300_000);
+        assertThat(broker.batches).hasSize(batchCount);
+    }
+
+    @Test
+    void deletesRecordsOnlyWhenCheckpointIsUploaded() {
+        broker.await(broker.commitOffset("monthly", 17));
+        broker.runFor(10);
+        broker.uploadLog();
+        LongStream.range(0, 100).forEach(offset -> broker.await(broker.commitOffset("dispatch", offset)));
+        broker.runFor(120_000);
+        assertThat(broker.logStartOffset).isZero();
+
+        broker.uploadLog();
+        broker.runFor(10);
+        assertThat(broker.logStartOffset).isGreaterThan(10);
+
+        broker.await(broker.commitOffset("dispatch", 100));
+        broker.recoverFromBucket();
+        assertThat(broker.await(broker.fetchOffset("monthly"))).isEqualTo(17);
+        assertThat(broker.await(broker.fetchOffset("dispatch"))).isEqualTo(99);
+        broker.await(broker.commitOffset("dispatch", 101));
+        broker.failOver();
+        assertThat(broker.await(broker.fetchOffset("dispatch"))).isEqualTo(101);
+    }
+
+    @Test
+    void staysUnavailableWhenLogHasNewerVersion() {
+        broker.await(broker.commitOffset("billing", 5));
+        byte[] entry = new BlobFormat("Consumer group entry", 0x544C4752, 2).encode(new byte[0]);
+        byte[] value =
+                ByteBuffer.allocate(1 + entry.length).put((byte) 3).put(entry).array();
+        broker.batches.put(
+                0L,
+                MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value))
+                        .buffer());
+        broker.changeLeader();
+        broker.runFor(5000);
+        assertThat(broker.awaitRefusal(broker.fetchOffset("billing"))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+
+    @Test
+    void expiresOffsetsAfter400DaysWithoutCommit() {
+        broker.await(broker.commitOffset("yearly", 1));
+        broker.await(broker.commitOffset("abandoned", 1));
+        broker.advanceClusterTime(Duration.ofDays(399));
+        broker.await(broker.commitOffset("yearly", 2));
+        broker.failOver();
+        assertThat(broker.await(broker.fetchOffset("abandoned"))).isEqualTo(1);
+
+        broker.advanceClusterTime(Duration.ofDays(1));
+        broker.failOver();
+        assertThat(broker.await(broker.fetchOffset("abandoned"))).isEqualTo(-1);
+        assertThat(broker.await(broker.fetchOffset("yearly"))).isEqualTo(2);
+    }
+
+    @Test
+    void givesRecreatedTopicNoOffsets() {
+        broker.await(broker.commitOffset("billing", 5));
+        broker.deleteTopic(FakeBroker.TOPIC);
+        broker.setTopic(FakeBroker.TOPIC, 6);
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(-1);
+
+        broker.failOver();
+        broker.advanceClusterTime(Duration.ofMinutes(10));
+        assertThat(broker.await(broker.coordinator.listGroups())).isEmpty();
+    }
+
+    @Test
+    void refusesNewGroupsButNotCommitsWhenFull() {
+        CoordinatorConfig config = CoordinatorConfig.createTiny();
+        FakeBroker small = new FakeBroker(
+                1, new CoordinatorConfig(config.groups().withLimits(10, 3000), config.checkpoints(), 256, 100));
+        small.await(small.commitOffset("first", 1));
+        assertThat(small.awaitRefusal(small.commitOffset("second", 1))).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
+        small.await(small.commitOffset("first", 2));
+        small.await(small.coordinator.deleteGroup("first"));
+        small.await(small.commitOffset("second", 1));
+        assertThat(small.awaitRefusal(small.commitOffset("x".repeat(1025), 1))).isEqualTo(Errors.INVALID_GROUP_ID);
+    }
+
+    /** Each group's offsets only grow, so a read must show at least what was acknowledged or read before it was sent. */
+    @Test
+    void losesNoAcknowledgedOffsetUnderRandomFaults() {
+        int truncatedLogCount = 0;
+        for (int seed = 0; seed < 40; seed++) {
+            FakeBroker faulty = new FakeBroker(seed, CoordinatorConfig.createTiny());
+            Random random = new Random(seed);
+            long[] sentOffsets = new long[12];
+            long[] knownOffsets = new long[12];
+            Arrays.fill(knownOffsets, -1);
+            List<String> violations = new ArrayList<>();
+            for (int step = 0; step < 800; step++) {
+                // The higher groups are rarely written, so that only checkpoints keep them.
+                int group = random.nextInt(1 + random.nextInt(12));
+                int choice = random.nextInt(100);
+                if (choice < 65) {
+                    long offset = ++sentOffsets[group];
+                    faulty.commitOffset("group-" + group, offset)
+                            .thenRun(() -> knownOffsets[group] = Math.max(knownOffsets[group], offset));
+                } else if (choice < 90) {
+                    long minimum = knownOffsets[group];
+                    faulty.fetchOffset("group-" + group).thenAccept(offset -> {
+                        knownOffsets[group] = Math.max(knownOffsets[group], offset);
+                        if (offset < minimum) {
+                            violations.add("group=%d, offset=%d, minimum=%d".formatted(group, offset, minimum));
+                        }
+                    });
+                } else if (choice < 97) {
+                    faulty.uploadLog();
+                } else if (choice < 99) {
+                    faulty.changeLeader();
+                } else {
+                    faulty.nextAppendFault = AppendFault.values()[random.nextInt(AppendFault.values().length)];
+                }
+                faulty.runFor(random.nextInt(3));
+            }
+            faulty.nextAppendFault = AppendFault.NONE;
+            faulty.failOver();
+            assertThat(violations).as("seed=%d", seed).isEmpty();
+            for (int group = 0; group < sentOffsets.length; group++) {
+                assertThat(faulty.await(faulty.fetchOffset("group-" + group)))
+                        .as("seed=%d", seed)
+                        .isBetween(knownOffsets[group], sentOffsets[group]);
+            }
+            truncatedLogCount += faulty.logStartOffset > 0 ? 1 : 0;
+        }
+        assertThat(truncatedLogCount).isGreaterThan(30);
+    }
+}

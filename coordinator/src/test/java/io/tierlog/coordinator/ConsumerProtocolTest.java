@@ -1,0 +1,275 @@
+package io.tierlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.TopicIds;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.RequestOrigin;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConsumerProtocolTest {
+    private static final String GROUP_ID = "dispatch";
+    private static final RequestOrigin ORIGIN = new RequestOrigin("client", "/host", (short) 1);
+    private static final int REBALANCE_TIMEOUT_MS = 20_000;
+
+    private FakeBroker broker = new FakeBroker();
+    private int memberCount;
+
+    @Test
+    void movesPartitionOnlyAfterItsRevocation() {
+        Member first = new Member(null);
+        assertThat(first.exchangeHeartbeat().owned).hasSize(6);
+        Member second = new Member(null);
+        assertThat(second.exchangeHeartbeat().owned).isEmpty();
+        assertThat(first.exchangeHeartbeat().owned).hasSize(3);
+
+        broker.failOver();
+        assertThat(second.exchangeHeartbeat().owned).isEmpty();
+        first.exchangeHeartbeat();
+        assertThat(second.exchangeHeartbeat().owned).hasSize(3).doesNotContainAnyElementsOf(first.owned);
+        assertThat(describeGroup().groupState()).isEqualTo("Stable");
+    }
+
+    /** The stock consumer acknowledges one assignment after it has received the next, and then starts to use that one. */
+    @Test
+    void keepsPartitionThatMemberHasReceivedButNotYetReported() {
+        Member slow = new Member(null);
+        Member departing = new Member(null);
+        reconcileMembers(List.of(slow, departing));
+        departing.leaveGroup();
+        List<PartitionId> earlierPartitions = slow.owned;
+        List<PartitionId> laterPartitions = slow.exchangeHeartbeat().owned;
+        Member joiner = new Member(null).exchangeHeartbeat();
+
+        slow.owned = earlierPartitions;
+        broker.await(slow.sendHeartbeat(slow.createRequest()));
+        assertThat(joiner.exchangeHeartbeat().owned).isEmpty();
+
+        slow.owned = laterPartitions;
+        broker.await(slow.sendHeartbeat(slow.createRequest()));
+        broker.runFor(10_000);
+        broker.await(slow.sendHeartbeat(slow.createRequest().setTopicPartitions(null)));
+        assertThat(joiner.exchangeHeartbeat().owned).isEmpty();
+
+        reconcileMembers(List.of(slow, joiner));
+        assertThat(joiner.owned).hasSize(3);
+    }
+
+    @Test
+    void freesPartitionWhoseAssignmentMemberNeverReceived() {
+        Member unaware = new Member(null);
+        Member departing = new Member(null);
+        reconcileMembers(List.of(unaware, departing));
+        departing.leaveGroup();
+        broker.await(unaware.sendHeartbeat(unaware.createRequest()));
+        unaware.reportsPartitions = true;
+        Member joiner = new Member(null);
+        reconcileMembers(List.of(joiner, unaware));
+        assertThat(joiner.owned).hasSize(3).doesNotContainAnyElementsOf(unaware.owned);
+    }
+
+    @Test
+    void acceptsOlderEpochOnlyForPartitionsThatMemberKept() {
+        Member first = new Member(null).exchangeHeartbeat();
+        int firstEpoch = first.epoch;
+        Member second = new Member(null);
+        reconcileMembers(List.of(first, second));
+        int keptIndex = first.owned.getFirst().index();
+        int lostIndex = second.owned.getFirst().index();
+        broker.await(broker.commitOffset(GROUP_ID, first.memberId, firstEpoch, keptIndex, 1));
+        assertThat(broker.awaitRefusal(broker.commitOffset(GROUP_ID, first.memberId, firstEpoch, lostIndex, 1)))
+                .isEqualTo(Errors.STALE_MEMBER_EPOCH);
+
+        second.leaveGroup();
+        assertThat(first.exchangeHeartbeat().owned).hasSize(6);
+        assertThat(broker.awaitRefusal(broker.commitOffset(GROUP_ID, first.memberId, firstEpoch, lostIndex, 1)))
+                .isEqualTo(Errors.STALE_MEMBER_EPOCH);
+        assertThat(broker.awaitRefusal(broker.commitOffset(GROUP_ID, second.memberId, 2, lostIndex, 1)))
+                .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    @Test
+    void removesMemberThatDoesNotRevokeInTime() {
+        Member stuck = new Member(null).exchangeHeartbeat();
+        Member waiting = new Member(null).exchangeHeartbeat();
+        broker.await(stuck.sendHeartbeat(stuck.createRequest()));
+        broker.runFor(REBALANCE_TIMEOUT_MS);
+        assertThat(waiting.exchangeHeartbeat().owned).hasSize(6);
+        assertThat(broker.awaitRefusal(stuck.sendHeartbeat(stuck.createRequest())))
+                .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    @Test
+    void keepsPartitionsOfStaticMemberUntilItsSessionExpires() {
+        Member original = new Member("instance");
+        Member other = new Member(null);
+        reconcileMembers(List.of(original, other));
+        Member successor = new Member("instance");
+        assertThat(broker.awaitRefusal(successor.sendHeartbeat(successor.createRequest())))
+                .isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
+
+        original.leaveGroup();
+        broker.failOver();
+        assertThat(successor.exchangeHeartbeat().owned).isEqualTo(original.owned);
+        assertThat(successor.epoch).isEqualTo(other.epoch);
+        assertThat(broker.awaitRefusal(original.sendHeartbeat(original.createRequest())))
+                .isEqualTo(Errors.FENCED_INSTANCE_ID);
+
+        successor.leaveGroup();
+        broker.runFor(40_000);
+        assertThat(other.exchangeHeartbeat().owned).hasSize(3);
+        broker.runFor(5_000);
+        assertThat(other.exchangeHeartbeat().owned).hasSize(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}"})
+    void refusesInvalidOrExplosiveRegularExpression(String regex) {
+        Member member = new Member(null);
+        assertThat(broker.awaitRefusal(
+                        member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex(regex))))
+                .isEqualTo(Errors.INVALID_REGULAR_EXPRESSION);
+        assertThat(broker.await(broker.coordinator.listGroups())).isEmpty();
+    }
+
+    @Test
+    void refusesUnknownAssignorAndFutureEpoch() {
+        Member member = new Member(null).exchangeHeartbeat();
+        assertThat(broker.awaitRefusal(
+                        member.sendHeartbeat(member.createRequest().setServerAssignor("sticky"))))
+                .isEqualTo(Errors.UNSUPPORTED_ASSIGNOR);
+        assertThat(broker.awaitRefusal(
+                        member.sendHeartbeat(member.createRequest().setMemberEpoch(9))))
+                .isEqualTo(Errors.FENCED_MEMBER_EPOCH);
+    }
+
+    /** No session expires here, so lost responses and failovers must fence no member. */
+    @Test
+    void neverGivesPartitionTwoOwnersAndConverges() {
+        for (int seed = 0; seed < 40; seed++) {
+            broker = new FakeBroker(seed, CoordinatorConfig.createTiny());
+            Random random = new Random(seed);
+            List<Member> members = new ArrayList<>(List.of(new Member(null)));
+            int depotPartitionCount = 0;
+            for (int step = 0; step < 250; step++) {
+                Member member = members.get(random.nextInt(members.size()));
+                switch (random.nextInt(25)) {
+                    case 0, 1 ->
+                        members.add(new Member(random.nextBoolean() ? null : "instance-" + step).exchangeHeartbeat());
+                    case 2 -> {
+                        member.exchangeHeartbeat().leaveGroup();
+                        members.set(members.indexOf(member), new Member(member.instanceId).exchangeHeartbeat());
+                    }
+                    case 3 -> broker.setTopic("depot-1", depotPartitionCount += 3);
+                    case 4 -> broker.uploadLog();
+                    case 5 -> {
+                        member.sendHeartbeat(member.createRequest());
+                        member.reportsPartitions = true;
+                        broker.runFor(random.nextInt(3));
+                        broker.failOver();
+                    }
+                    case 6, 7 -> {
+                        broker.await(member.sendHeartbeat(member.createRequest()));
+                        member.reportsPartitions = true;
+                    }
+                    default -> member.exchangeHeartbeat();
+                }
+                assertThat(members.stream().flatMap(other -> other.owned.stream()))
+                        .as("seed=%d", seed)
+                        .doesNotHaveDuplicates();
+            }
+            reconcileMembers(members);
+            IntSummaryStatistics counts =
+                    members.stream().mapToInt(member -> member.owned.size()).summaryStatistics();
+            assertThat(counts.getSum()).as("seed=%d", seed).isEqualTo(6 + depotPartitionCount);
+            assertThat(counts.getMax() - counts.getMin()).as("seed=%d", seed).isLessThanOrEqualTo(1);
+
+            var description = describeGroup();
+            assertThat(description.groupState()).isEqualTo("Stable");
+            broker.failOver();
+            reconcileMembers(members);
+            assertThat(describeGroup().groupEpoch()).isEqualTo(description.groupEpoch());
+            assertThat(describeGroup().members()).containsExactlyInAnyOrderElementsOf(description.members());
+        }
+    }
+
+    private void reconcileMembers(List<Member> members) {
+        for (int round = 0; round < 10; round++) {
+            broker.runFor(1000);
+            members.forEach(Member::exchangeHeartbeat);
+        }
+    }
+
+    private ConsumerGroupDescribeResponseData.DescribedGroup describeGroup() {
+        return broker.await(broker.coordinator.describeConsumerGroup(GROUP_ID));
+    }
+
+    /** Like the stock client, it reports its partitions only after they changed or a heartbeat failed. */
+    private final class Member {
+        private final String memberId = "member-" + memberCount++;
+        private final String instanceId;
+        private List<PartitionId> owned = List.of();
+        private boolean reportsPartitions = true;
+        private int epoch;
+
+        Member(String instanceId) {
+            this.instanceId = instanceId;
+        }
+
+        ConsumerGroupHeartbeatRequestData createRequest() {
+            var request = new ConsumerGroupHeartbeatRequestData()
+                    .setGroupId(GROUP_ID)
+                    .setMemberId(memberId)
+                    .setInstanceId(instanceId)
+                    .setMemberEpoch(epoch);
+            if (epoch == 0) {
+                request.setRebalanceTimeoutMs(REBALANCE_TIMEOUT_MS)
+                        .setSubscribedTopicNames(List.of(FakeBroker.TOPIC))
+                        .setSubscribedTopicRegex("depot-[0-9]{1,3}");
+            }
+            if (reportsPartitions) {
+                request.setTopicPartitions(TopicIds.groupByTopic(owned).entrySet().stream()
+                        .map(entry -> new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                                .setTopicId(TopicIds.convertToKafkaId(entry.getKey()))
+                                .setPartitions(entry.getValue()))
+                        .toList());
+            }
+            return request;
+        }
+
+        CompletableFuture<ConsumerGroupHeartbeatResponseData> sendHeartbeat(ConsumerGroupHeartbeatRequestData request) {
+            broker.simulation.runFor(GroupConfig.createDefault().assignmentInterval());
+            return broker.coordinator.handleConsumerHeartbeat(ORIGIN, request);
+        }
+
+        Member exchangeHeartbeat() {
+            ConsumerGroupHeartbeatResponseData response = broker.await(sendHeartbeat(createRequest()));
+            epoch = response.memberEpoch();
+            List<PartitionId> previous = owned;
+            if (response.assignment() != null) {
+                owned = response.assignment().topicPartitions().stream()
+                        .flatMap(topic -> topic.partitions().stream()
+                                .map(index -> new PartitionId(TopicIds.convertFromKafkaId(topic.topicId()), index)))
+                        .toList();
+            }
+            reportsPartitions = !owned.equals(previous);
+            return this;
+        }
+
+        void leaveGroup() {
+            broker.await(sendHeartbeat(createRequest().setMemberEpoch(instanceId == null ? -1 : -2)));
+        }
+    }
+}

@@ -1,0 +1,316 @@
+package io.tierlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.simulatedio.Simulation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.pcollections.TreePMap;
+
+/** A simulated broker with one shard, whose offsets topic has one partition in memory, and the coordinator on top of it. */
+final class FakeBroker implements CoordinatorShard {
+    static final String TOPIC = "events";
+    private static final Duration LATENCY = Duration.ofMillis(1);
+    private static final int BROKER_ID = 1;
+
+    /** What happens to the next append. */
+    enum AppendFault {
+        NONE,
+        REFUSED,
+        /** It fails, but stays in the log above the high watermark. */
+        TIMED_OUT,
+        /** It stays in the log above the high watermark, and gets no answer. */
+        STALLED
+    }
+
+    final Simulation simulation;
+    final GroupCoordinator coordinator;
+    final NavigableMap<Long, ByteBuffer> batches = new TreeMap<>();
+    AppendFault nextAppendFault = AppendFault.NONE;
+    boolean confirmsLeadership = true;
+    int confirmationCount;
+
+    long logStartOffset;
+
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final List<OffsetRange> gaps = new ArrayList<>();
+    private TreePMap<UUID, Topic> topics = TreePMap.empty();
+    private TreePMap<String, UUID> topicIds = TreePMap.empty();
+    private MetadataImage image = MetadataImage.EMPTY;
+    private Runnable imageListener = () -> {};
+    private long endOffset;
+    private long highWatermark;
+    private long remoteEndOffset;
+    private long clusterTimeMs;
+    private int leaderEpoch;
+
+    FakeBroker() {
+        this(1, CoordinatorConfig.createTiny());
+    }
+
+    FakeBroker(long seed, CoordinatorConfig config) {
+        simulation = new Simulation(seed);
+        environment = simulation.createNode("broker").start();
+        loop = environment.threads().createEventLoop("shard");
+        coordinator = GroupCoordinator.start(environment, config, BROKER_ID, List.of(this));
+        setTopic(TOPIC, 6);
+        waitUntilLoaded();
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        return simulation.await(future);
+    }
+
+    Errors awaitRefusal(CompletableFuture<?> future) {
+        return ((RequestException) simulation.awaitFailure(future)).getError();
+    }
+
+    void runFor(long durationMs) {
+        simulation.runFor(Duration.ofMillis(durationMs));
+    }
+
+    void waitUntilLoaded() {
+        runFor(1);
+        for (int attempt = 0; !await(coordinator.listGroups().handle((_, failure) -> failure == null)); attempt++) {
+            assertThat(attempt).as("load attempts").isLessThan(1000);
+            runFor(10);
+        }
+    }
+
+    /** Creates the topic or changes its partition count, and returns its id. */
+    UUID setTopic(String name, int partitionCount) {
+        storeTopic(name, Collections.nCopies(partitionCount, new Partition(createState(), RemoteLog.EMPTY)));
+        publishImage();
+        return topicIds.get(name);
+    }
+
+    void deleteTopic(String name) {
+        topics = topics.minus(topicIds.get(name));
+        topicIds = topicIds.minus(name);
+        publishImage();
+    }
+
+    void advanceClusterTime(Duration duration) {
+        clusterTimeMs += duration.toMillis();
+        publishImage();
+        runFor(61_000);
+    }
+
+    /** Starts a new leader epoch, whose log has a random part of the uncommitted batches. */
+    void changeLeader() {
+        leaderEpoch++;
+        truncateLog(simulation.getRandom().nextLong(highWatermark, endOffset + 1));
+        publishImage();
+    }
+
+    void failOver() {
+        changeLeader();
+        waitUntilLoaded();
+    }
+
+    void uploadLog() {
+        remoteEndOffset = highWatermark;
+        publishImage();
+    }
+
+    /** Loses what is not uploaded, and resumes after a gap. */
+    void recoverFromBucket() {
+        batches.tailMap(remoteEndOffset).clear();
+        gaps.add(new OffsetRange(remoteEndOffset, remoteEndOffset + PartitionState.OFFSET_CEILING_DISTANCE));
+        remoteEndOffset = gaps.getLast().endOffset();
+        truncateLog(remoteEndOffset);
+        failOver();
+    }
+
+    /** Returns how often the coordinator discarded its state within a leader epoch. */
+    double getFailureCount() {
+        return environment.metrics().getValue("group_coordinator_failures_total");
+    }
+
+    CompletableFuture<OffsetCommitResponseData> commitOffset(
+            String groupId, String memberId, int epoch, int partitionIndex, long offset) {
+        var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                .setPartitionIndex(partitionIndex)
+                .setCommittedOffset(offset);
+        return coordinator.commitOffsets(new OffsetCommitRequestData()
+                .setGroupId(groupId)
+                .setMemberId(memberId)
+                .setGenerationIdOrMemberEpoch(epoch)
+                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(partition)))));
+    }
+
+    CompletableFuture<OffsetCommitResponseData> commitOffset(String groupId, long offset) {
+        return commitOffset(groupId, "", -1, 0, offset);
+    }
+
+    /** Returns the committed offset of partition 0. */
+    CompletableFuture<Long> fetchOffset(String groupId) {
+        var topic = new OffsetFetchRequestData.OffsetFetchRequestTopics()
+                .setName(TOPIC)
+                .setPartitionIndexes(List.of(0));
+        return coordinator
+                .fetchOffsets(new OffsetFetchRequestData.OffsetFetchRequestGroup()
+                        .setGroupId(groupId)
+                        .setTopics(List.of(topic)))
+                .thenApply(group ->
+                        group.topics().getFirst().partitions().getFirst().committedOffset());
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return loop;
+    }
+
+    @Override
+    public MetadataImage getImage() {
+        return image;
+    }
+
+    @Override
+    public void addImageListener(Runnable listener) {
+        imageListener = listener;
+    }
+
+    @Override
+    public CompletableFuture<Long> appendBatch(Leadership leadership, ByteBuffer batch) {
+        AppendFault fault = nextAppendFault;
+        nextAppendFault = AppendFault.NONE;
+        if (fault == AppendFault.REFUSED || leadership.leaderEpoch() != leaderEpoch) {
+            return CompletableFuture.failedFuture(
+                    new RequestException(Errors.NOT_ENOUGH_REPLICAS, "The append is refused"));
+        }
+        long offset = endOffset++;
+        MemoryRecords.readableRecords(batch).batches().forEach(header -> header.setLastOffset(offset));
+        batches.put(offset, batch);
+        return switch (fault) {
+            case TIMED_OUT ->
+                CompletableFuture.failedFuture(new RequestException(Errors.REQUEST_TIMED_OUT, "The append timed out"));
+            case STALLED -> new CompletableFuture<>();
+            default ->
+                completeLater(leadership, () -> {
+                    highWatermark = Math.max(highWatermark, offset + 1);
+                    return offset;
+                });
+        };
+    }
+
+    @Override
+    public CompletableFuture<Long> confirmHighWatermark(Leadership leadership) {
+        confirmationCount++;
+        return confirmsLeadership ? completeLater(leadership, () -> highWatermark) : new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> readBatches(Leadership leadership, long offset) {
+        assertThat(offset).isLessThan(highWatermark);
+        return offset < logStartOffset
+                ? CompletableFuture.failedFuture(
+                        new RequestException(Errors.OFFSET_OUT_OF_RANGE, "The offset is deleted"))
+                : CompletableFuture.completedFuture(batches.get(offset).duplicate());
+    }
+
+    @Override
+    public CompletableFuture<Long> deleteRecords(Leadership leadership, long offset) {
+        return completeLater(leadership, () -> {
+            logStartOffset = offset;
+            batches.headMap(offset).clear();
+            publishImage();
+            return offset;
+        });
+    }
+
+    private <T> CompletableFuture<T> completeLater(Leadership leadership, Supplier<T> action) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.schedule(LATENCY, () -> {
+            if (leadership.leaderEpoch() == leaderEpoch) {
+                result.complete(action.get());
+            } else {
+                result.completeExceptionally(new RequestException(Errors.FENCED_LEADER_EPOCH, "The epoch has ended"));
+            }
+        });
+        return result;
+    }
+
+    private void truncateLog(long offset) {
+        batches.tailMap(offset).clear();
+        endOffset = offset;
+        highWatermark = offset;
+    }
+
+    private PartitionState createState() {
+        List<Integer> replicas = List.of(BROKER_ID);
+        return new PartitionState(
+                replicas,
+                replicas,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                BROKER_ID,
+                leaderEpoch,
+                0,
+                1,
+                false,
+                false,
+                -1,
+                0);
+    }
+
+    private void storeTopic(String name, List<Partition> partitions) {
+        if (!topicIds.containsKey(name)) {
+            topicIds = topicIds.plus(name, environment.generateId());
+        }
+        topics = topics.plus(
+                topicIds.get(name),
+                new Topic(topicIds.get(name), name, TopicConfig.parseSettings(Map.of()), partitions));
+    }
+
+    private void publishImage() {
+        RemoteLog remoteLog = new RemoteLog(
+                logStartOffset, remoteEndOffset, List.of(), List.of(), List.of(), List.copyOf(gaps), List.of());
+        storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
+        MetadataImage next = new MetadataImage(
+                image.clusterId(),
+                0,
+                image.position(),
+                clusterTimeMs,
+                image.brokers(),
+                topics,
+                topicIds,
+                0,
+                image.deletionQueue(),
+                image.unpublishedGaps(),
+                image.accessControl());
+        loop.execute(() -> {
+            image = next;
+            imageListener.run();
+        });
+    }
+}
