@@ -1,46 +1,60 @@
-"""Drives confluent-kafka on partition 0 of a topic, with one key:value record per line.
-
-Usage: confluent_client.py produce BOOTSTRAP_SERVERS TOPIC CODEC
-       confluent_client.py consume BOOTSTRAP_SERVERS TOPIC
-"""
+"""Drives confluent-kafka. ClientProgram.java describes the arguments, the input and the output."""
 
 import sys
 
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Producer, TopicPartition
 
 TIMEOUT_SECONDS = 120
 
+options = dict(argument.split("=", 1) for argument in sys.argv[2:])
+topic = options["topic"]
+connection_config = {name: value for name, value in options.items() if "." in name}
 
-def produce_records(bootstrap_servers, topic, codec):
-    producer = Producer({"bootstrap.servers": bootstrap_servers, "enable.idempotence": True, "compression.type": codec})
+
+def produce_records():
+    producer = Producer({**connection_config, "enable.idempotence": True, "compression.type": options["codec"]})
     errors = []
     for line in sys.stdin:
-        key, value = line.rstrip("\n").split(":", 1)
-        producer.produce(topic, value, key, partition=0, on_delivery=lambda error, _: errors.append(error))
+        timestamp, key, value = line.split()
+        producer.produce(topic, value, key, timestamp=int(timestamp), on_delivery=lambda error, _: errors.append(error))
+        producer.poll(0)
     pending_count = producer.flush(TIMEOUT_SECONDS)
     if pending_count or any(errors):
         sys.exit(f"pending_count={pending_count}, errors={[error for error in errors if error][:3]}")
 
 
-def consume_records(bootstrap_servers, topic):
-    consumer = Consumer({
-        "bootstrap.servers": bootstrap_servers,
-        "group.id": "unused",
-        "enable.auto.commit": False,
-        "auto.offset.reset": "error",
-        "enable.partition.eof": True,
-        "check.crcs": True,
-    })
-    consumer.assign([TopicPartition(topic, 0, OFFSET_BEGINNING)])
-    while (message := consumer.poll(TIMEOUT_SECONDS)) is not None:
-        if message.error() is None:
-            print(f"{message.key().decode()}:{message.value().decode()}")
-        elif message.error().code() == KafkaError._PARTITION_EOF:
-            consumer.close()
-            return
-        else:
+def create_consumer(config):
+    return Consumer({**connection_config, "check.crcs": True, **config})
+
+
+def print_records(consumer):
+    for _ in range(int(options["count"])):
+        message = consumer.poll()
+        if message.error():
             raise KafkaException(message.error())
-    sys.exit(f"No record arrived within {TIMEOUT_SECONDS} s")
+        print(message.partition(), message.offset(), message.timestamp()[1], message.key().decode(),
+              message.value().decode(), flush=True)
 
 
-{"produce": produce_records, "consume": consume_records}[sys.argv[1]](*sys.argv[2:])
+def consume_records():
+    consumer = create_consumer({"group.id": "unused", "enable.auto.commit": False, "auto.offset.reset": "error"})
+    indexes = consumer.list_topics(topic, TIMEOUT_SECONDS).topics[topic].partitions
+    if "timestamp" in options:
+        partitions = consumer.offsets_for_times(
+            [TopicPartition(topic, index, int(options["timestamp"])) for index in indexes], TIMEOUT_SECONDS)
+    else:
+        partitions = [TopicPartition(topic, index, OFFSET_BEGINNING) for index in indexes]
+    consumer.assign(partitions)
+    print_records(consumer)
+    consumer.close()
+
+
+def consume_in_group():
+    consumer = create_consumer(
+        {"group.id": options["group"], "group.protocol": options["protocol"], "auto.offset.reset": "earliest"})
+    consumer.subscribe([topic])
+    print_records(consumer)
+    consumer.close()
+
+
+{"produce": produce_records, "consume": consume_records, "group": consume_in_group}[sys.argv[1]]()

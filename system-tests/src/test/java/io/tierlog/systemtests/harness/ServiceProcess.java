@@ -12,9 +12,12 @@ public final class ServiceProcess implements Closeable {
     private final Closeable watchdog;
 
     public ServiceProcess(ProcessBuilder builder, Path logFile) throws IOException {
-        process = builder.redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
-                .start();
+        this(builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())));
+    }
+
+    /** Starts the program with the redirections of {@code builder}. */
+    public ServiceProcess(ProcessBuilder builder) throws IOException {
+        process = builder.start();
         watchdog = Processes.runAfterExit(List.of("sh", "-c", "kill -s KILL " + process.pid()));
     }
 

@@ -18,13 +18,13 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 
 /** A blocking connection that sends exactly the request versions and bytes that a test gives it. */
-final class RawConnection implements AutoCloseable {
+public final class RawConnection implements AutoCloseable {
     private final Socket socket;
     private final DataInputStream input;
     private final Deque<RequestHeader> pendingHeaders = new ArrayDeque<>();
     private int nextCorrelationId;
 
-    RawConnection(Endpoint address) throws IOException {
+    public RawConnection(Endpoint address) throws IOException {
         socket = new Socket(address.host(), address.port());
         socket.setTcpNoDelay(true);
         socket.setSoTimeout((int) Conditions.TIMEOUT.toMillis());
@@ -40,7 +40,7 @@ final class RawConnection implements AutoCloseable {
 
     /** Sends a request and returns its response, which {@code R} must be the type of. */
     @SuppressWarnings("TypeParameterUnusedInFormals")
-    <R extends ApiMessage> R call(ApiMessage request, int version) throws IOException {
+    public <R extends ApiMessage> R call(ApiMessage request, int version) throws IOException {
         sendRequest(request, version);
         return receiveResponse();
     }
