@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers IncrementalAlterConfigs, and the older AlterConfigs, which replaces all explicit settings of a resource. */
 public final class AlterConfigsHandler {
+    /** The internal topic ignores retention, and a limit on its batches would make every offset commit fail. */
+    private static final List<String> INTERNAL_TOPIC_SETTINGS =
+            List.of("min.insync.replicas", "segment.bytes", "segment.ms");
+
     private record Change(
             String name, byte operation, @Nullable String value) {}
 
@@ -119,6 +123,9 @@ public final class AlterConfigsHandler {
             return CompletableFuture.completedFuture(new ControllerRequest.Done());
         }
         Topic topic = ImageQueries.requireTopic(image, resource.name());
+        if (topic.isInternal()) {
+            requireInternalTopicSettings(topic, changes, replaceAll);
+        }
         Duplicates<String> duplicateNames = new Duplicates<>(changes.stream().map(Change::name));
         SortedMap<String, String> changedSettings = new TreeMap<>();
         List<String> removedSettings = new ArrayList<>();
@@ -137,6 +144,19 @@ public final class AlterConfigsHandler {
         }
         return services.callController(new ControllerRequest.AlterTopicSettings(
                 topic.topicId(), changedSettings, removedSettings, replaceAll, validateOnly));
+    }
+
+    /** Deletions are allowed, because Kafka's reassignment tool deletes the throttle settings of each moved topic. */
+    private static void requireInternalTopicSettings(Topic topic, List<Change> changes, boolean replaceAll) {
+        if (replaceAll
+                || changes.stream()
+                        .anyMatch(change -> change.operation() != OpType.DELETE.id()
+                                && !INTERNAL_TOPIC_SETTINGS.contains(change.name()))) {
+            throw new RequestException(
+                    Errors.INVALID_CONFIG,
+                    "The internal topic %s accepts only incremental changes of %s"
+                            .formatted(topic.name(), INTERNAL_TOPIC_SETTINGS));
+        }
     }
 
     /** Brokers have no dynamic settings, so a deletion, with which Kafka's reassignment tool ends, has nothing to do. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -109,7 +110,7 @@ class CompatibilityTest {
 
     @ParameterizedTest
     @CsvSource({"before, -1", "after, 1"})
-    void enforcesTimestampLimit(String side, int sign) throws Exception {
+    void enforcesTimestampLimit(String side, long sign) throws Exception {
         String setting = "message.timestamp.%s.max.ms".formatted(side);
         long hourMs = Duration.ofHours(1).toMillis();
         clients.createTopic(new NewTopic(side, 1, (short) 3).configs(Map.of(setting, Long.toString(hourMs))));
@@ -171,6 +172,18 @@ class CompatibilityTest {
     }
 
     @Test
+    void restrictsSettingsOfOffsetsTopic() throws Exception {
+        // The first request for a group creates the topic.
+        admin.listConsumerGroupOffsets("billing").all().get();
+        setOffsetsTopicSetting("min.insync.replicas", "2").get();
+        for (String name : List.of("max.message.bytes", "retention.ms", "message.timestamp.before.max.ms")) {
+            assertThatThrownBy(setOffsetsTopicSetting(name, "1")::get)
+                    .hasCauseInstanceOf(InvalidConfigurationException.class)
+                    .hasMessageContaining("internal topic");
+        }
+    }
+
+    @Test
     void refusesOtherAdministration() {
         List<KafkaFuture<?>> results = List.of(
                 admin.alterReplicaLogDirs(Map.of(new TopicPartitionReplica("defaults", 0, 1), "/other"))
@@ -184,6 +197,13 @@ class CompatibilityTest {
         assertThat(results)
                 .allSatisfy(result ->
                         assertThatThrownBy(result::get).hasCauseInstanceOf(UnsupportedVersionException.class));
+    }
+
+    private static KafkaFuture<Void> setOffsetsTopicSetting(String name, String value) {
+        return admin.incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, "__consumer_offsets"),
+                        List.of(new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET))))
+                .all();
     }
 
     private static KafkaFuture<Config> describeSettings(ConfigResource resource) {
