@@ -3,6 +3,7 @@ package io.tierlog.systemtests.scenarios;
 import static io.tierlog.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.cli.client.PartitionOffsets;
 import io.tierlog.cli.cluster.NodeName;
@@ -35,7 +36,7 @@ abstract class ScenarioFixture {
     static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
     static final int SEGMENT_BYTES = 65_536;
 
-    /** A lower bound of the records in a full segment is half of this; the exact number depends on the batches. */
+    /** A full segment holds slightly fewer records than this. */
     static final int SEGMENT_RECORD_COUNT = SEGMENT_BYTES / RecordHistory.VALUE_BYTES;
 
     /** Makes each leader serve the history from its own files until the final check evicts them. */
@@ -149,7 +150,7 @@ abstract class ScenarioFixture {
 
     /**
      * Ends the faults, and checks that each acknowledged record within retention is read exactly once at its offset:
-     * with each broker as the leader, and then from the store alone.
+     * with each broker as the leader, and then from the store alone. The bucket must pass {@code verify}.
      */
     void verifyHistory(String topic) throws Exception {
         cluster.startNodes();
@@ -161,6 +162,14 @@ abstract class ScenarioFixture {
         }
         flushAndEvict(topic);
         readHistory(topic);
+        assertThat(runVerify(0).get("unknownObjects")).isEmpty();
+    }
+
+    /** Runs {@code tierlog verify}, and returns its result. */
+    JsonNode runVerify(int expectedExitCode) throws IOException, InterruptedException {
+        return cluster.runCommand("verify", "--json")
+                .requireExitCode(expectedExitCode)
+                .parseJson();
     }
 
     /** Reads the topic from its earliest offsets, which must not exceed what the test has allowed to be deleted. */
