@@ -188,12 +188,15 @@ final class FaultInjector {
                         partitionId, random.nextInt(4) == 0 ? null : chooseReplicas()));
             case MIN_ISR_CHANGE ->
                 cluster.sendToController(new ControllerRequest.AlterTopicSettings(
-                        partitionId.topicId(),
+                        partitions.getFirst().topicId(),
                         new TreeMap<>(Map.of("min.insync.replicas", random.nextInt(3) == 0 ? "3" : "2")),
                         List.of(),
                         false,
                         false));
-            case DELETE_RECORDS -> deleteRecords(partitionId);
+            case DELETE_RECORDS ->
+                deleteRecords(cluster.chooseElement(partitions.stream()
+                        .filter(id -> id.topicId().equals(partitions.getFirst().topicId()))
+                        .toList()));
             case FLUSH ->
                 cluster.callLeader(
                         partitionId, service -> service.flushPartition(partitionId, random.nextInt(3) == 0, 2_000));

@@ -2,10 +2,12 @@ package io.tierlog.simulation;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.OffsetProber;
+import io.tierlog.simulation.client.SimulatedCommitter;
 import io.tierlog.simulation.client.SimulatedConsumer;
 import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,8 @@ public final class SeedRun {
     private final InvariantChecker checker;
     private final List<SimulatedProducer> producers = new ArrayList<>();
     private List<PartitionId> partitions = List.of();
+    /** The partition of the offsets topic, in the seeds that commit offsets; they end without a disaster. */
+    private List<PartitionId> offsetsPartitions = List.of();
 
     public SeedRun(long seed) {
         this.cluster = new SimulatedCluster(seed, seed % 3 == 0 ? 5 : 3);
@@ -55,7 +60,7 @@ public final class SeedRun {
             createTopic();
             runWithFaults();
             checkHistory();
-            switch (random.nextInt(10)) {
+            switch (offsetsPartitions.isEmpty() ? random.nextInt(8) : -1) {
                 case 0 -> eraseDisksAfterFullStop();
                 case 1 -> eraseDisksAndRecover();
                 case 2 -> checkBucketCleanup();
@@ -93,6 +98,12 @@ public final class SeedRun {
         partitions = cluster.createTopic("events", random.nextInt(1, 4), settings);
         partitions.forEach(partitionId ->
                 checker.getHistory(partitionId).allowDeletionBelow(retentionChoice < 2 ? Long.MAX_VALUE : 0));
+        if (random.nextInt(4) == 0) {
+            offsetsPartitions =
+                    cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1, Map.of("segment.ms", "700", "retention.ms", "-1"));
+            offsetsPartitions.forEach(
+                    partitionId -> checker.getHistory(partitionId).allowDeletionBelow(Long.MAX_VALUE));
+        }
         LOGGER.info("Created partitions={} with settings={}", partitions, settings);
     }
 
@@ -107,7 +118,15 @@ public final class SeedRun {
         }
         SimulatedConsumer liveConsumer = new SimulatedConsumer(cluster, checker, "live", partitions);
         SimulatedConsumer replayConsumer = new SimulatedConsumer(cluster, checker, "replay", partitions);
-        FaultInjector faults = new FaultInjector(cluster, checker, partitions);
+        FaultInjector faults = new FaultInjector(
+                cluster,
+                checker,
+                Stream.concat(partitions.stream(), offsetsPartitions.stream()).toList());
+        List<SimulatedCommitter> committers = offsetsPartitions.stream()
+                .flatMap(partitionId -> Stream.of("billing", "dispatch")
+                        .map(groupId -> new SimulatedCommitter(cluster, partitionId, "events", groupId)))
+                .toList();
+        committers.forEach(SimulatedCommitter::startCommitting);
         producers.forEach(producer -> producer.startProducing(interval.multipliedBy(partitions.size())));
         probers.forEach(OffsetProber::startProbing);
         liveConsumer.startConsuming();
@@ -125,6 +144,7 @@ public final class SeedRun {
         cluster.waitUntilHealthy();
         simulation.runUntil(liveConsumer::hasReadEverything);
         liveConsumer.stopConsuming();
+        committers.forEach(SimulatedCommitter::verifyAndStop);
         probers.forEach(OffsetProber::stopProbing);
     }
 
@@ -265,7 +285,8 @@ public final class SeedRun {
 
     private String describeState() {
         StringBuilder text = new StringBuilder();
-        for (PartitionId partitionId : partitions) {
+        for (PartitionId partitionId :
+                Stream.concat(partitions.stream(), offsetsPartitions.stream()).toList()) {
             Partition partition = cluster.getImage().getPartition(partitionId);
             if (partition != null) {
                 text.append("  partition=%d %s logStartOffset=%d remoteEnd=%s%n"

@@ -2,9 +2,12 @@ package io.tierlog.simulation.cluster;
 
 import io.tierlog.broker.Broker;
 import io.tierlog.broker.BrokerConfig;
+import io.tierlog.broker.group.LogServiceShard;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.coordinator.CoordinatorConfig;
+import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.ReplicaLog;
@@ -14,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,7 @@ public final class SimulatedBroker {
     private OptionalLong capacityBytes = OptionalLong.empty();
     private Duration producerExpiration = Duration.ofDays(7);
     private @Nullable Broker broker;
+    private @Nullable GroupCoordinator coordinator;
     private int shardCount;
 
     SimulatedBroker(Simulation simulation, int brokerId, List<Endpoint> controllers) {
@@ -85,8 +90,12 @@ public final class SimulatedBroker {
                 TieringConfig.createMinimal(DATA_DIRECTORY, capacityBytes),
                 32 << 10);
         try {
-            broker = Broker.start(
+            Broker started = Broker.start(
                     environment, config, simulation.getObjectStore().createClient(node));
+            broker = started;
+            started.whenReady()
+                    .thenRun(() -> coordinator = LogServiceShard.startCoordinator(
+                            environment, CoordinatorConfig.createTiny(), brokerId, started.getLogServices()));
         } catch (IOException e) {
             throw new AssertionError("brokerId=%d cannot start (seed=%d)".formatted(brokerId, simulation.getSeed()), e);
         }
@@ -110,6 +119,11 @@ public final class SimulatedBroker {
     /** Returns the running broker if it has registered, and otherwise null. */
     public @Nullable Broker findReadyBroker() {
         return node.isRunning() && broker != null && broker.whenReady().isDone() ? broker : null;
+    }
+
+    /** Returns the group coordinator of the latest process that became ready. */
+    public GroupCoordinator getCoordinator() {
+        return Objects.requireNonNull(coordinator);
     }
 
     /** Returns the log of a partition, if the broker is ready and has one. */
