@@ -72,7 +72,8 @@ class ConsumerGroupTest {
                 assertThat(first.getRevocationCount()).isEqualTo(protocol == Protocol.EAGER ? 4 : 2);
                 clients.produceValues(partition, List.of("a", "b"));
                 Conditions.waitUntil(
-                        "the records are committed", () -> history.acknowledgedOffsets.getOrDefault(partition, 0L) == 2);
+                        "the records are committed",
+                        () -> history.acknowledgedOffsets.getOrDefault(partition, 0L) == 2);
                 Conditions.waitUntil(
                         "the group is stable", () -> describeGroup(name).groupState() == GroupState.STABLE);
                 assertThat(describeGroup(name).members().stream()

@@ -1,0 +1,52 @@
+# Group coordinator
+
+## Problem
+
+Offsets need the durability of records and must be read without a stale answer. The log has no compaction, and the bucket must be
+enough to rebuild the groups.
+
+## Decisions
+
+The alternatives below were rejected by argument, not built.
+
+**One state, and responses wait.** A request changes memory at once and queues records. Every response, refusals and reads too, waits
+until what was queued before it is committed; a read also waits for a confirmation of the leader epoch that started after it arrived.
+Any failure discards the state and loads it again. The alternative, committed and uncommitted versions with rollback, avoids the
+reload, but needs a second copy of every structure and cannot roll back an append whose outcome is unknown.
+
+**One append in flight.** With several, the log can refuse one and accept the next, which leaves a hole in a sequence of dependent
+records. With one, whatever arrives meanwhile becomes the next entry, which is also the batching.
+
+**The high watermark is not enough to load.** After a timeout, the batch may lie above it and commit later, behind the coordinator's
+back. A reload in the same epoch therefore first commits an empty entry. Doing that on every load would be simpler, but the leader
+changes of a full stop would then write to partitions that had just been recorded as fully uploaded. For the same reason only a write
+starts a checkpoint.
+
+**A checkpoint is the current values, written again.** Records replace whole values, so it needs no marker, can be spread over many
+entries between live commits, and is harmless when incomplete. Older records are deleted only once it is *uploaded*. Deleting at its
+commit would hide the only copy in the bucket, and the loss of all disks would then lose the offsets of idle groups, however old.
+
+**Classic members are stored one by one, and every state change is stored.** Storing only stable generations is cheaper, but a failover
+during a rebalance would then return to an older generation, cost cooperative members their partitions, and fence a static member
+that had just been replaced.
+
+## What went wrong
+
+- **Two owners of one partition (KIP-848).** The first reconciler freed a partition at once if the member's report lacked it when its
+  revocation started, on the guess that the member had missed the assignment. The seeded test agreed, because its model client
+  processed each response before its next request. The benchmark with 500 stock consumers did not: that client acknowledges one
+  assignment after it has received the next, and then starts to use that one. Always waiting for another report is safe but can stall,
+  since a client that did miss the assignment has nothing to report. The partition is now held for 3 s in this case, or until the
+  member reports. A rebalance callback longer than that, or a failed heartbeat during one, can still overlap two readers; their commits
+  are fenced.
+- The first version of that delay lived only in memory. The seeded test found that after a reload the silent member ran into its
+  rebalance timeout. The flag is now stored.
+- Offset expiry restarted with each load, because a group without members took its creation time from the load.
+- `COORDINATOR_LOAD_IN_PROGRESS` looked right for every request during a load. Clients do not expect it for Heartbeat and SyncGroup,
+  which now get success and `REBALANCE_IN_PROGRESS`.
+
+## Measurements
+
+The figures are in `docs/consumer-groups.md`. They come from an overloaded machine. The two runs with the lowest commit rates had all four
+rebalances above 5 s; the cause was not profiled. In the last three runs the benchmark's own JVM used
+446 s of processor time, and the three brokers together 263 s, including the creation of 9,000 replicas.
