@@ -14,16 +14,36 @@ public final class Metrics {
         GAUGE
     }
 
-    /** One named measurement; {@code name} is in Prometheus form, without the {@code tierlog_} prefix. */
+    /** One measurement; {@code name} is in Prometheus form with any labels, but without the {@code tierlog_} prefix. */
     public record Metric(String name, String help, Type type, DoubleSupplier source) {}
 
+    /** One named distribution of durations, in seconds. */
+    public record HistogramMetric(String name, String help, Histogram histogram) {}
+
     private final Map<String, Metric> metrics = new ConcurrentSkipListMap<>();
+    private final Map<String, HistogramMetric> histograms = new ConcurrentSkipListMap<>();
 
     /** Returns a new counter that contributes to the metric {@code name}. */
     public LongAdder createCounter(String name, String help) {
         LongAdder counter = new LongAdder();
-        registerMetric(new Metric(name, help, Type.COUNTER, counter::doubleValue));
+        registerCounter(name, help, counter::doubleValue);
         return counter;
+    }
+
+    /** Registers a value that never decreases. {@code source} is called from any thread. */
+    public void registerCounter(String name, String help, DoubleSupplier source) {
+        registerMetric(new Metric(name, help, Type.COUNTER, source));
+    }
+
+    /** Returns the histogram {@code name}, which all callers share. */
+    public Histogram createHistogram(String name, String help) {
+        return histograms
+                .computeIfAbsent(name, _ -> new HistogramMetric(name, help, new Histogram()))
+                .histogram();
+    }
+
+    public List<HistogramMetric> getHistograms() {
+        return List.copyOf(histograms.values());
     }
 
     /** Registers a gauge. {@code source} is called from any thread. */
@@ -31,7 +51,7 @@ public final class Metrics {
         registerMetric(new Metric(name, help, Type.GAUGE, source));
     }
 
-    /** Returns all metrics in name order. */
+    /** Returns all counters and gauges in name order. */
     public List<Metric> getMetrics() {
         return List.copyOf(metrics.values());
     }

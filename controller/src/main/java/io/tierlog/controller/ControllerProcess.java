@@ -3,10 +3,12 @@ package io.tierlog.controller;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.http.HttpServer;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.system.DirectoryLock;
 import io.tierlog.common.system.FileSystemDisk;
 import io.tierlog.common.system.SystemEnvironment;
+import io.tierlog.controller.raft.MemberReport;
 import io.tierlog.controller.raft.RaftConfig;
 import io.tierlog.controller.raft.RatisConsensusLog;
 import io.tierlog.metadata.MetadataImage;
@@ -14,6 +16,7 @@ import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Optional;
 
 /** A controller on real threads, sockets and files, with Ratis as its consensus log and S3 as its store. */
 public final class ControllerProcess implements AutoCloseable {
@@ -38,7 +41,11 @@ public final class ControllerProcess implements AutoCloseable {
     public static ControllerProcess start(NodeConfig config) throws IOException {
         ControllerProcess process = new ControllerProcess(config);
         try {
+            NodeEnvironment environment = process.system.getEnvironment();
+            HttpServer http = HttpServer.start(environment, config);
+            ClusterMetrics.registerMetrics(environment.metrics(), process.controller);
             process.controller.start();
+            http.setReadinessCheck(process::checkReadiness);
             return process;
         } catch (IOException | RuntimeException e) {
             process.close();
@@ -94,6 +101,18 @@ public final class ControllerProcess implements AutoCloseable {
                 log) {
             log.resignLeadership();
         }
+    }
+
+    /** Returns why this controller could not replace another one that stops. */
+    private Optional<String> checkReadiness() {
+        String haltReason = controller.getHaltReason();
+        if (haltReason != null) {
+            return Optional.of("the controller has halted, because " + haltReason);
+        }
+        MemberReport.Role role = log.createReport().role();
+        return log.hasCaughtUp() && (role == MemberReport.Role.LEADER || role == MemberReport.Role.FOLLOWER)
+                ? Optional.empty()
+                : Optional.of("the controller has not caught up with a quorum (role=%s)".formatted(role));
     }
 
     private static RaftConfig createRaftConfig(NodeConfig config) {

@@ -5,6 +5,7 @@ import io.netty.util.internal.PlatformDependent;
 import io.tierlog.broker.Broker;
 import io.tierlog.broker.BrokerConfig;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.http.HttpServer;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.system.DirectoryLock;
@@ -13,11 +14,13 @@ import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.api.BrokerServices;
 import io.tierlog.server.network.ListenerConfig;
+import io.tierlog.server.status.BrokerMonitor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -79,7 +82,9 @@ public final class BrokerProcess implements AutoCloseable {
         resources.push(store);
         resources.push(system);
 
+        HttpServer http = HttpServer.start(environment, config);
         Broker broker = Broker.start(environment, BrokerConfig.fromNodeConfig(config), store);
+        http.setReadinessCheck(() -> Optional.of("the broker waits for its registration with an active controller"));
         waitUntilReady(broker, config);
         BrokerServices services = new BrokerServices(
                 environment,
@@ -94,6 +99,10 @@ public final class BrokerProcess implements AutoCloseable {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.push(() -> handOverLeadership(broker));
         }
+        BrokerMonitor monitor =
+                BrokerMonitor.start(services, broker.getLogServices().getFirst());
+        http.setReadinessCheck(monitor::checkReadiness);
+        resources.push(() -> http.setReadinessCheck(() -> Optional.of("the broker is stopping")));
         LOG.info(
                 "Broker {} serves clients on {} with shard.count={}",
                 config.nodeId(),

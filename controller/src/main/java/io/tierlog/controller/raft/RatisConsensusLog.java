@@ -119,6 +119,14 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
                 : currentMember.appendEntry(entry);
     }
 
+    /** Returns whether this controller votes without restrictions: it has everything that was committed before its start. */
+    public boolean hasCaughtUp() {
+        RatisMember currentMember = member;
+        return currentMember != null
+                && currentMember.getGate().isOpen()
+                && !currentMember.getGate().hasLogBound();
+    }
+
     public MemberReport createReport() {
         RatisMember currentMember = member;
         return currentMember == null ? MemberReport.createUnformatted(config.nodeId()) : currentMember.createReport();

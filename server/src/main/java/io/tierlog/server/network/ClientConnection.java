@@ -154,6 +154,7 @@ public final class ClientConnection {
                 inFlightBytes -= exchange.chargedBytes;
                 shard.getRequestBudget().addBytes(-exchange.chargedBytes);
                 lastActivityNanos = shard.getCoarseNanos();
+                shard.getMetrics().recordResponse(exchange);
                 exchange.writeResponse(writer);
             }
         } catch (RuntimeException e) {
@@ -253,11 +254,12 @@ public final class ClientConnection {
         int chargedBytes = frames.isProduceFrame() ? frameBytes + TRACKING_BYTES : 0;
         ByteBuf frame = frames.takeFrame(frameBytes);
         try {
+            short apiKey = frame.getShort(frame.readerIndex());
             Exchange exchange = shard.getProcessor().parseRequest(this, frame);
             exchange.chargedBytes = chargedBytes;
             inFlightBytes += chargedBytes;
             shard.getRequestBudget().addBytes(chargedBytes);
-            shard.getMetrics().requests().increment();
+            shard.getMetrics().recordRequest(exchange, apiKey);
             shard.getMetrics().receivedBytes().add(frameBytes);
             inputStartNanos = shard.getCoarseNanos();
             exchanges.addLast(exchange);

@@ -6,6 +6,9 @@ public abstract class Exchange {
     private boolean complete;
     int chargedBytes;
 
+    /** When the request started, or 0 if its latency is not measured. */
+    long sampledStartNanos;
+
     protected Exchange(ClientConnection connection) {
         this.connection = connection;
     }

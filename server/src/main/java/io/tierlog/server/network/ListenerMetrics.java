@@ -1,11 +1,17 @@
 package io.tierlog.server.network;
 
+import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The counters of the client listener. Thread-safe. */
 record ListenerMetrics(
-        LongAdder requests,
+        LongAdder produceRequests,
+        LongAdder fetchRequests,
+        LongAdder otherRequests,
+        Histogram produceDuration,
         LongAdder receivedBytes,
         LongAdder sentBytes,
         LongAdder rejectedConnections,
@@ -13,9 +19,40 @@ record ListenerMetrics(
         LongAdder evictedConnections,
         LongAdder migratedConnections) {
 
+    /** Reading the clock twice for every request would show in the cost of small requests. */
+    private static final int SAMPLING_INTERVAL = 64;
+
+    /** Counts a request that is about to start, and may select it for the latency histogram. */
+    void recordRequest(Exchange exchange, short apiKey) {
+        if (apiKey != ApiKeys.PRODUCE.id) {
+            (apiKey == ApiKeys.FETCH.id ? fetchRequests : otherRequests).increment();
+            return;
+        }
+        produceRequests.increment();
+        if (ThreadLocalRandom.current().nextInt(SAMPLING_INTERVAL) == 0) {
+            exchange.sampledStartNanos = System.nanoTime();
+        }
+    }
+
+    void recordResponse(Exchange exchange) {
+        if (exchange.sampledStartNanos != 0) {
+            produceDuration.recordDuration(System.nanoTime() - exchange.sampledStartNanos);
+        }
+    }
+
+    private static LongAdder createRequestCounter(Metrics metrics, String api) {
+        return metrics.createCounter("client_requests_total{api=\"" + api + "\"}", "Requests received from clients");
+    }
+
     static ListenerMetrics register(Metrics metrics) {
         return new ListenerMetrics(
-                metrics.createCounter("client_requests_total", "Requests received from clients"),
+                createRequestCounter(metrics, "produce"),
+                createRequestCounter(metrics, "fetch"),
+                createRequestCounter(metrics, "other"),
+                metrics.createHistogram(
+                        "client_produce_seconds",
+                        "Time from the start of a Produce request to its response, for one request in "
+                                + SAMPLING_INTERVAL),
                 metrics.createCounter("client_received_bytes_total", "Request bytes received from clients"),
                 metrics.createCounter("client_sent_bytes_total", "Response bytes sent to clients"),
                 metrics.createCounter(

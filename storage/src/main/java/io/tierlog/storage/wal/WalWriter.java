@@ -1,6 +1,7 @@
 package io.tierlog.storage.wal;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
@@ -37,7 +38,7 @@ public final class WalWriter {
     private final Listener listener;
     private final LongAdder writeCount;
     private final LongAdder writtenBytes;
-    private final LongAdder writeMicros;
+    private final Histogram writeDuration;
 
     /** Changes that wait for space in the ring, and how much of the first one has been appended. */
     private final ArrayDeque<byte[]> queuedChanges = new ArrayDeque<>();
@@ -76,7 +77,7 @@ public final class WalWriter {
         Metrics metrics = environment.metrics();
         writeCount = metrics.createCounter("wal_syncs_total", "Synced WAL writes");
         writtenBytes = metrics.createCounter("wal_written_bytes_total", "Bytes written to the WAL, with padding");
-        writeMicros = metrics.createCounter("wal_sync_microseconds_total", "Time spent in synced WAL writes");
+        writeDuration = metrics.createHistogram("wal_sync_seconds", "Duration of synced WAL writes");
         lastWriteNanos = environment.clock().getMonotonicNanos();
     }
 
@@ -226,7 +227,7 @@ public final class WalWriter {
         }
         writeCount.increment();
         writtenBytes.add(frameEndPosition - startPosition);
-        writeMicros.add((environment.clock().getMonotonicNanos() - startNanos) / 1000);
+        writeDuration.recordDuration(environment.clock().getMonotonicNanos() - startNanos);
         loop.execute(this::completeWrite);
     }
 

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.common.http;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,124 @@
+package io.tierlog.server.status;
+
+import io.tierlog.broker.LogService;
+import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.common.Metrics;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.server.api.BrokerServices;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Samples the replicas of one broker, for its gauges and its readiness, so that a scrape never waits for a shard.
+ * Thread-safe; the sampling runs on the shard of its log service.
+ */
+public final class BrokerMonitor {
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+    private final LogService logService;
+    private final int brokerId;
+    private volatile MetadataImage image = MetadataImage.EMPTY;
+    private volatile List<ReplicaStatus> replicas = List.of();
+    private volatile boolean caughtUp;
+
+    private BrokerMonitor(LogService logService, int brokerId) {
+        this.logService = logService;
+        this.brokerId = brokerId;
+    }
+
+    /** Starts to sample a broker that has registered. */
+    public static BrokerMonitor start(BrokerServices broker, LogService logService) {
+        BrokerMonitor monitor = new BrokerMonitor(logService, broker.config().nodeId());
+        monitor.registerMetrics(broker);
+        logService.getEventLoop().execute(monitor::sampleReplicas);
+        return monitor;
+    }
+
+    /** Returns the metadata of the last sample. */
+    public MetadataImage getImage() {
+        return image;
+    }
+
+    /**
+     * Returns why the broker is not ready. It becomes ready when it has joined the ISR of each of its partitions that has a
+     * leader, so that a rolling restart may go on. Later ISR changes do not count, since the broker still serves clients.
+     */
+    public Optional<String> checkReadiness() {
+        BrokerRegistration registration = image.getBroker(brokerId);
+        if (registration == null || registration.status() != BrokerRegistration.Status.ACTIVE) {
+            return Optional.of("the broker is not registered as active");
+        }
+        return caughtUp
+                ? Optional.empty()
+                : Optional.of(countLaggingReplicas() + " replicas have not joined their ISR");
+    }
+
+    private void sampleReplicas() {
+        image = logService.getImage();
+        logService
+                .getEventLoop()
+                .handleCompletion(
+                        logService.describeReplicas(),
+                        sample -> {
+                            replicas = sample;
+                            caughtUp = caughtUp || countLaggingReplicas() == 0;
+                            scheduleSample();
+                        },
+                        _ -> scheduleSample());
+    }
+
+    private void scheduleSample() {
+        logService.getEventLoop().schedule(SAMPLE_INTERVAL, this::sampleReplicas);
+    }
+
+    private long countLaggingReplicas() {
+        return image.topics().values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(partition -> isLagging(partition.state()))
+                .count();
+    }
+
+    private boolean isLagging(PartitionState state) {
+        return state.leaderId() >= 0
+                && !state.readOnly()
+                && state.replicas().contains(brokerId)
+                && !state.addingReplicas().contains(brokerId)
+                && !state.isr().contains(brokerId);
+    }
+
+    private void registerMetrics(BrokerServices broker) {
+        Metrics metrics = broker.environment().metrics();
+        metrics.registerGauge("replicas", "Local replicas", () -> replicas.size());
+        metrics.registerGauge("replicas_leading", "Local replicas that lead their partition", () ->
+                (double) replicas.stream().filter(ReplicaStatus::leader).count());
+        metrics.registerGauge("replicas_out_of_sync", "Local replicas outside their ISR", this::countLaggingReplicas);
+        metrics.registerGauge(
+                "segments_damaged",
+                "Damaged local segments that are not yet repaired or evicted",
+                () -> replicas.stream()
+                        .mapToInt(ReplicaStatus::damagedSegmentCount)
+                        .sum());
+        metrics.registerGauge(
+                "tiering_upload_lag_seconds",
+                "How long the oldest closed local segment has been waiting for its upload",
+                () -> replicas.stream()
+                                .mapToLong(ReplicaStatus::backlogAgeMs)
+                                .max()
+                                .orElse(0)
+                        / 1e3);
+        metrics.registerGauge(
+                "tiering_time_until_full_seconds",
+                "When writes will be refused at the backlog's recent growth rate; +Inf if it does not grow",
+                () -> {
+                    long timeUntilFullMs = broker.tieringStatus().get().timeUntilFullMs();
+                    return timeUntilFullMs < 0 ? Double.POSITIVE_INFINITY : timeUntilFullMs / 1e3;
+                });
+        metrics.registerGauge(
+                "tiering_store_failing",
+                "1 if the last upload or download failed",
+                () -> broker.tieringStatus().get().storeFailing() ? 1 : 0);
+    }
+}

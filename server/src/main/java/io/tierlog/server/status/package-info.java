@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.status;
+
+import org.jspecify.annotations.NullMarked;
