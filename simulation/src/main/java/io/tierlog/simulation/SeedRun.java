@@ -34,7 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class SeedRun {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeedRun.class);
 
-    private final SimulatedCluster cluster;
+    private static final long MAX_EVENT_COUNT = 3_000_000;
+
+private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
     private final InvariantChecker checker;
@@ -48,6 +50,11 @@ public final class SeedRun {
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.checker = new InvariantChecker(cluster);
+        simulation.addEventHook(() -> {
+            if (simulation.getEventCount() > MAX_EVENT_COUNT) {
+                throw new AssertionError("Livelock: the run has exceeded %d events".formatted(MAX_EVENT_COUNT));
+            }
+        });
     }
 
     public Simulation getSimulation() {
