@@ -37,3 +37,11 @@ anything between two failures, so broker 1 is not eligible.
 reassignments, and 3,000 with one rollback. It fails at seed 4 if one report suffices, and if an erased broker stays eligible.
 Its only other failure was in the model, which gave a segment the uploader's epoch in place of the data's epoch; correct replicas
 then looked rolled back.
+
+## After a restore
+
+The first version took the eligible replicas from the snapshot's ISR. That ISR can be seconds old. If only one disk survived, and
+its replica had left the ISR since, it was elected as "the only eligible replica" and its successor's offsets were used again,
+with no gap reported. A restored partition now needs reports from enough surviving replicas to include a complete one (replicas
+minus `min.insync.replicas` plus one, and at least two). With fewer it is read-only until it is recovered. The price is that a
+single surviving disk does not save its tail, even if it happens to be complete: nothing can prove that it is.

@@ -191,7 +191,9 @@ final class Subscription {
         while (sentEpoch != leader.getLeaderEpoch()) {
             EpochStart marker = EpochHistory.findNextMarker(log.getEpochs(), sentEpoch);
             if (marker != null && marker.startOffset() < sentOffset) {
-                throw new IllegalStateException("The follower of partition=%s is at epoch=%d, offset=%d, beyond the next marker %s".formatted(log.getPartitionId(), sentEpoch, sentOffset, marker));
+                throw new IllegalStateException(
+                        "The follower of partition=%s is at epoch=%d, offset=%d, beyond the next marker %s"
+                                .formatted(log.getPartitionId(), sentEpoch, sentOffset, marker));
             }
             // Below the start offset, markers may have been dropped with their segments.
             if (marker == null || marker.startOffset() != sentOffset || sentOffset < log.getStartOffset()) {

@@ -36,7 +36,7 @@ public final class SeedRun {
 
     private static final long MAX_EVENT_COUNT = 3_000_000;
 
-private final SimulatedCluster cluster;
+    private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
     private final InvariantChecker checker;

@@ -1,0 +1,69 @@
+# The whole-cluster simulator
+
+## Problem
+
+The dangerous faults need three or four events in one order within milliseconds. A system test produces a few leader changes
+a second on a whole machine, and cannot repeat a failure.
+
+## Design
+
+- The production controller, broker, storage, tiering and coordinator run on one thread from one seed. Raft is replaced by a
+  trusted log that changes leaders and hides outcomes; Ratis has its own threads and clock, so its guards are tested on real nodes.
+- Workers run ordinary blocking code as one event. A power loss inside a task throws at the Nth disk operation. This kept
+  storage free of callbacks, at the price that two tasks never interleave within themselves.
+- Clients call the log service and ignore network partitions and leader epochs, so they reach replaced leaders often.
+- Each seed enables a random subset of the fault kinds and draws its own fault rate. The only restraint is the design's: one bad
+  disk, and one wrong clock, at a time.
+- The checker reads the replicas' synced positions after every event. That finds a missing sync or a too small ISR in the event
+  where it happens; waiting for the power loss that would expose it takes far more seeds.
+
+A seed simulates 6 to 14 s of faults and then the recovery, in about 0.2 CPU-seconds.
+
+## Faults that it found
+
+| Fault | Seeds until found | Fix |
+|---|---|---|
+| The result of a cold read, started for one fetch, exceeded the byte limits of the later fetch that collected it | 5 | Cut it at a batch boundary |
+| A replaced leader answered `OUT_OF_ORDER_SEQUENCE_NUMBER` to a producer that had continued with its successor | 343 | Confirm the epoch before reporting a sequence gap |
+| A new leader uploaded the segment that its own marker had closed. The marker was never committed, a replica with more records of the old epoch won the next election, and the remote chain then ended inside that replica's segment, for good | 672 | Upload a segment only when its end is committed |
+| A follower's open segment was damaged, and only closed segments were repaired, so reads from that follower waited until the segment closed | 271 | The follower leaves the ISR and copies the segment again |
+| The longest log won an election with a damaged, uncommitted tail that no replica could repair, so no follower could catch up | 710 | That leader withdraws, and does not report in the next election |
+| A restarted broker's clock counted twice in the median. One wrong clock then moved the cluster time by a year, and retention deleted everything | 228 | One clock per broker id |
+| A shortened spare WAL file was reused, and reported as damage only by a later start | 2,556 | Replace it before its use |
+
+The third is a flaw of the design, which had said that the first batch of an epoch always starts a segment, and concluded that
+all replicas have the same boundaries. That holds only for epochs that survive. The spin model did not show it.
+
+Wrong guesses: several seeds that never finished looked like starved cold reads. They were the simulated consumer, which
+dropped its session at every redirect to a follower. Twenty-three others were responses that arrived after the checker had
+accepted the loss of a tail.
+
+## Planted bugs
+
+Each was applied alone, and seeds were run from 0 on until one failed. Seeds run in parallel, so the failing seed is among the
+first, not always the first.
+
+| Bug | Seed | Caught by |
+|---|---|---|
+| No epoch check (and no open-upload check) on a segment commit | 178 | Fencing: committed in another epoch |
+| A commit need not continue the chain, and uploads start at the local start | 4 | The final flush never completes |
+| Truncation to the high watermark | 69 | Durable acknowledgement: an ISR member lacks committed records |
+| No truncation of a diverged follower | 0 | The leader's own check of its cursor. Before that check existed, the leader spun forever. |
+| A follower reports before its sync | 0 | Durable acknowledgement |
+| The leader commits before its own sync | 0 | Durable acknowledgement |
+| WAL writes are not synced | 0 | Durable acknowledgement, after a power loss |
+| Eviction before the commit | 0 | Publish, then delete |
+| Commits do not wait for proposed ISR members | 236 | Durable acknowledgement |
+| The high watermark moves below the minimum ISR | 30 | Durable acknowledgement, on an eligible replica |
+| A follower joins below the high watermark | 2 | Durable acknowledgement |
+| ListOffsets without confirmation | 9 | The latest offset decreased |
+| Out of range without confirmation | 699 | An existing offset was reported out of range |
+| Reads up to the log end | 0 | A record at the high watermark was served |
+| Election from one report | 349 | Durable acknowledgement, after a rollback |
+| Ranking by end offset alone | 1,546 | The partition never recovers |
+| No rollback of producer state on truncation | 30 | One record per offset |
+| A reset without producer state | 1 | A valid batch was refused |
+| No checksums on disk and store reads | 4 | The consumer's CRC check |
+| Upload of a segment that an uncommitted marker closed | 117 | The final flush never completes |
+| Commits while the partition is recorded as fully uploaded | 1 | The checker of that record |
+| An erased broker stays eligible | none of 4,000 | `ElectionPropertyTest` and `ElectionTest`. With one bad disk at a time, the rule of two reports covers for it in the simulator. |
