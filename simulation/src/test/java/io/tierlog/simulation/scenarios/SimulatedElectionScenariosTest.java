@@ -104,15 +104,26 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     void scenario05PowerLossOfTheLastIsrMember() {
         startCluster();
         long committedOffset = leaveLeaderAloneInIsr();
-        new SimulatedProducer(cluster, history, false).startProducing(Duration.ofMillis(1));
-        simulation.runUntil(() -> getSyncedOffset(leader) > committedOffset);
+        SimulatedProducer leaderOnlyProducer = new SimulatedProducer(cluster, history, false);
+        leaderOnlyProducer.produceBatches(3);
+        long syncedOffset = getSyncedOffset(leader);
+        assertThat(syncedOffset).isGreaterThan(committedOffset);
 
-        // The power fails between a write and its sync.
-        leader.getNode()
-                .losePowerAtDiskOperation(
-                        1 + (int) (simulation.getSeed() % 4),
-                        simulation.getSeed() % 2 == 0 ? PowerLossMode.LOSE_ALL : PowerLossMode.TEAR);
+        // After the checkpoint the disk is idle, so the power fails while the WAL writes the next append.
+        simulation.runFor(Duration.ofSeconds(15));
+        PowerLossMode mode = simulation.getSeed() % 2 == 0 ? PowerLossMode.LOSE_ALL : PowerLossMode.TEAR;
+
+        leader.getNode().losePowerAtDiskOperation(1, mode);
+        leaderOnlyProducer.sendBatch();
+        simulation.runUntil(() -> getLog(leader).getEndOffset() > syncedOffset);
         simulation.runUntil(() -> !leader.getNode().isRunning());
+        leaderOnlyProducer.abandonBatches();
+
+        assertThat(leaderOnlyProducer.getAcknowledgedBatchCount()).isEqualTo(3);
+
+        restartBroker(leader);
+        assertThat(getSyncedOffset(leader))
+                .isBetween(syncedOffset, mode == PowerLossMode.LOSE_ALL ? syncedOffset : Long.MAX_VALUE);
         verifyHistory();
     }
 

@@ -147,16 +147,20 @@ class ReadScenariosTest extends ScenarioFixture {
     private void readWithinLimits(Map<TopicPartition, Long> startOffsets, int maxBytes, int partitionMaxBytes)
             throws Exception {
         Map<TopicPartition, Long> positions = new LinkedHashMap<>(startOffsets);
-        long startNanos = System.nanoTime();
+        long progressNanos = System.nanoTime();
         while (!positions.isEmpty()) {
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-                    .as("time with positions=%s", positions)
+            assertThat(Duration.ofNanos(System.nanoTime() - progressNanos))
+                    .as("time without progress at positions=%s", positions)
                     .isLessThan(Conditions.TIMEOUT);
             RawClient client = view.createRawClient(
                     view.findLeader(positions.keySet().iterator().next()));
             var responses = client.fetchPartitions(positions, maxBytes, partitionMaxBytes, 500);
-            assertThat(responses.stream().mapToInt(FetchResponse::recordsSize).sum())
-                    .isLessThanOrEqualTo(maxBytes);
+            int responseBytes =
+                    responses.stream().mapToInt(FetchResponse::recordsSize).sum();
+            assertThat(responseBytes).isLessThanOrEqualTo(maxBytes);
+            if (responseBytes > 0) {
+                progressNanos = System.nanoTime();
+            }
             for (var response : responses) {
                 assertThat(FetchResponse.recordsSize(response)).isLessThanOrEqualTo(partitionMaxBytes);
                 if (RawClient.checkSuccessOrRetriable(response.errorCode())) {

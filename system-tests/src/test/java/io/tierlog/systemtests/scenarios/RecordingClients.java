@@ -138,19 +138,22 @@ final class RecordingClients {
     void readRecords(KafkaConsumer<String, String> consumer, Map<TopicPartition, Long> positions) {
         Map<TopicPartition, Long> endOffsets =
                 positions.keySet().stream().collect(Collectors.toMap(partition -> partition, history::getEndOffset));
-        long startNanos = System.nanoTime();
+        long progressNanos = System.nanoTime();
         while (endOffsets.entrySet().stream().anyMatch(end -> positions.get(end.getKey()) < end.getValue())) {
-            if (System.nanoTime() - startNanos > Conditions.TIMEOUT.toNanos()) {
-                throw new AssertionError("positions=%s did not reach endOffsets=%s".formatted(positions, endOffsets));
+            if (pollRecords(consumer, positions) > 0) {
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > Conditions.TIMEOUT.toNanos()) {
+                throw new AssertionError("positions=%s stay below endOffsets=%s".formatted(positions, endOffsets));
             }
-            pollRecords(consumer, positions);
         }
         history.assertConsistent();
     }
 
-    /** Polls once, checks that no offset is repeated or skipped outside a reported gap, and advances {@code positions}. */
-    void pollRecords(KafkaConsumer<String, String> consumer, Map<TopicPartition, Long> positions) {
-        for (ConsumerRecord<String, String> received : consumer.poll(Duration.ofMillis(100))) {
+    /** Polls once, and returns the record count. It checks that no offset is repeated or skipped outside a reported gap,
+     * and advances {@code positions}. */
+    int pollRecords(KafkaConsumer<String, String> consumer, Map<TopicPartition, Long> positions) {
+        var records = consumer.poll(Duration.ofMillis(100));
+        for (ConsumerRecord<String, String> received : records) {
             TopicPartition partition = new TopicPartition(received.topic(), received.partition());
             long position = positions.put(partition, received.offset() + 1);
             if (received.offset() != position) {
@@ -158,6 +161,7 @@ final class RecordingClients {
             }
             history.observeRecord(partition, received.offset(), received.value());
         }
+        return records.count();
     }
 
     /** Checks that a successful response continues at {@code offset}, and returns the next offset to fetch. */
