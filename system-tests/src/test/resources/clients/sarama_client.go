@@ -51,6 +51,11 @@ func createClient() sarama.Client {
 	}
 	config.Net.MaxOpenRequests = 1
 	config.Producer.Idempotent = true
+	// After a lost connection, this release regroups unacknowledged records into new batches. If the old batch was
+	// committed, the new one overlaps its sequence numbers and is refused. A batch of one record cannot be regrouped.
+	if options["failover"] == "true" {
+		config.Producer.Flush.MaxMessages = 1
+	}
 	config.Producer.RequiredAcks = sarama.WaitForAll
 	config.Producer.Retry.Max = 1000
 	config.Producer.Compression = map[string]sarama.CompressionCodec{

@@ -75,7 +75,7 @@ class ClientFailoverTest {
             this.client = client;
             topic = client.name();
             cluster.getClients().createTopic(new NewTopic(topic, 1, (short) 3));
-            producer = startProgram("produce", Map.of("topic", topic, "codec", "gzip"));
+            producer = startProgram("produce", Map.of("topic", topic, "codec", "gzip", "failover", true));
             consumer = startProgram(
                     "group",
                     Map.of(
