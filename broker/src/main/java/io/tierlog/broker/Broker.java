@@ -3,6 +3,7 @@ package io.tierlog.broker;
 import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.broker.control.MetadataClientConfig;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
@@ -85,14 +86,21 @@ public final class Broker {
     /** Recovers the data directory, which blocks, and then registers with the controller in the background. */
     public static Broker start(NodeEnvironment environment, BrokerConfig config, ObjectStore objectStore)
             throws IOException {
+        return start(environment, config, objectStore, List.of());
+    }
+
+    /** Starts a broker whose replication port also offers {@code extraServices}, after those of replication. */
+    public static Broker start(
+            NodeEnvironment environment,
+            BrokerConfig config,
+            ObjectStore objectStore,
+            List<Network.Service> extraServices)
+            throws IOException {
         Broker broker = new Broker(environment, config, objectStore);
-        environment
-                .network()
-                .listen(
-                        config.replicationListenAddress(),
-                        ShardReplication.createServices(broker.shards.stream()
-                                .map(Shard::getReplication)
-                                .toList()));
+        List<Network.Service> services = new ArrayList<>(ShardReplication.createServices(
+                broker.shards.stream().map(Shard::getReplication).toList()));
+        services.addAll(extraServices);
+        environment.network().listen(config.replicationListenAddress(), services);
         broker.metadataClient.start();
         return broker;
     }

@@ -5,6 +5,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.tiering.TieringConfig;
+import io.tierlog.tiering.scrub.ScrubConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -47,7 +48,8 @@ public record BrokerConfig(
                 StorageConfig.createDefault(
                                 node.dataDirectory(), node.shardCount(), node.producerIdExpiration(), directMemoryBytes)
                         .limitToCapacity(node.localCapacityBytes()),
-                TieringConfig.createDefault(node.dataDirectory(), capacityBytes, directMemoryBytes),
+                TieringConfig.createDefault(node.dataDirectory(), capacityBytes, directMemoryBytes)
+                        .withScrub(new ScrubConfig(node.scrubBytesPerSecond(), node.scrubInterval())),
                 Math.clamp(directMemoryBytes / 16 / node.shardCount(), 8 << 20, 256 << 20));
     }
 }

@@ -6,6 +6,9 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.tiering.OffsetLocation;
+import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -77,6 +80,12 @@ public interface LogService {
      * @param stopWrites for a full stop: also refuses further writes for a minute, and records that everything is uploaded
      */
     CompletableFuture<Void> flushPartition(PartitionId partitionId, boolean stopWrites, int timeoutMs);
+
+    /** Returns where the local replica, leader or not, finds {@code offset}. The future may also fail with an IOException. */
+    CompletableFuture<OffsetLocation> locateOffset(PartitionId partitionId, long offset);
+
+    /** Returns what the leader would delete now under {@code config}. The future may also fail with an IOException. */
+    CompletableFuture<RetentionPreview> previewRetention(PartitionId partitionId, TopicConfig config);
 
     /** Describes the replicas of all shards. */
     CompletableFuture<List<ReplicaStatus>> describeReplicas();

@@ -11,6 +11,8 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.batch.BatchValidator;
 import io.tierlog.storage.batch.TimestampRange;
+import io.tierlog.tiering.OffsetLocation;
+import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -140,6 +142,23 @@ final class ShardLogService implements LogService {
                         timeoutMs,
                         (LeaderRequest<Long> request) -> LogAdministration.flushPartition(request, stopWrites))
                 .thenAccept(remoteEndOffset -> {});
+    }
+
+    @Override
+    public CompletableFuture<OffsetLocation> locateOffset(PartitionId partitionId, long offset) {
+        Shard owner = getLink(partitionId).owner();
+        return owner.callOnShard(
+                () -> owner.getReplica(partitionId).getTieredLog().locateOffset(offset));
+    }
+
+    @Override
+    public CompletableFuture<RetentionPreview> previewRetention(PartitionId partitionId, TopicConfig config) {
+        Shard owner = getLink(partitionId).owner();
+        return owner.callOnShard(() -> {
+            Replica replica = owner.getReplica(partitionId);
+            replica.checkLeader(-1);
+            return replica.getTieredLog().previewRetention(config);
+        });
     }
 
     @Override

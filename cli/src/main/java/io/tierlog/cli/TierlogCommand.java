@@ -11,6 +11,7 @@ import io.tierlog.cli.node.ServerCommand;
 import io.tierlog.cli.node.StoreCommand;
 import io.tierlog.cli.operator.ControllerCommand;
 import io.tierlog.cli.operator.FlushCommand;
+import io.tierlog.cli.operator.LocateCommand;
 import io.tierlog.cli.operator.PartitionCommand;
 import io.tierlog.cli.operator.StatusCommand;
 import io.tierlog.cli.recovery.EnableDeletionCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             FormatCommand.class,
             ServerCommand.class,
             StatusCommand.class,
+            LocateCommand.class,
             FlushCommand.class,
             PartitionCommand.class,
             VerifyCommand.class,

@@ -226,6 +226,15 @@ class S3ObjectStoreFaultTest {
     }
 
     @Test
+    void doesNotTakeMissingBucketForMissingObject() {
+        assertFailure(store.getObject(KEY), Reason.NOT_FOUND);
+        try (var misdirectedStore = new S3ObjectStore(createConfig(proxy.getEndpoint(), "other-bucket"), metrics)) {
+            assertFailure(misdirectedStore.getObject(KEY), Reason.BUCKET_NOT_FOUND);
+            assertFailure(misdirectedStore.getRange(KEY, 0, ByteBuffer.allocate(1)), Reason.BUCKET_NOT_FOUND);
+        }
+    }
+
+    @Test
     void bucketCheckPassesAndLeavesNoFile() throws IOException {
         assertThat(BucketCheck.findProblems(store, "node")).isEmpty();
         try (Stream<Path> paths = Files.walk(directory)) {

@@ -13,16 +13,24 @@ public enum PartitionHealth {
     HEALTHY;
 
     public static PartitionHealth classifyState(PartitionState state) {
-        if (state.leaderId() < 0) {
+        return classifyReplicas(
+                state.leaderId(),
+                state.readOnly(),
+                state.isr().size(),
+                state.minIsrSize(),
+                state.replicas().size() - state.addingReplicas().size());
+    }
+
+    /** {@code replicaCount} excludes the replicas that a reassignment is adding. */
+    public static PartitionHealth classifyReplicas(
+            int leaderId, boolean readOnly, int isrSize, int minIsrSize, int replicaCount) {
+        if (leaderId < 0) {
             return OFFLINE;
-        } else if (state.readOnly()) {
+        } else if (readOnly) {
             return READ_ONLY;
-        } else if (state.isr().size() < state.minIsrSize()) {
+        } else if (isrSize < minIsrSize) {
             return UNDER_MIN_ISR;
         }
-        return state.isr().size()
-                        < state.replicas().size() - state.addingReplicas().size()
-                ? UNDER_REPLICATED
-                : HEALTHY;
+        return isrSize < replicaCount ? UNDER_REPLICATED : HEALTHY;
     }
 }

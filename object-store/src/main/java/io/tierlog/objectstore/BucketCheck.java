@@ -115,8 +115,9 @@ public final class BucketCheck {
                 new Problem(
                         Severity.ERROR,
                         "The credentials are invalid or lack the permission " + permission + ": " + detail);
+            case BUCKET_NOT_FOUND -> new Problem(Severity.ERROR, "The bucket does not exist: " + detail);
             case NOT_FOUND, OBJECT_TOO_SHORT ->
-                new Problem(Severity.ERROR, "The bucket does not exist, or lost the probe object: " + detail);
+                new Problem(Severity.ERROR, "The bucket lost the probe object: " + detail);
             case THROTTLED, TIMED_OUT, UNAVAILABLE ->
                 new Problem(Severity.WARNING, "The store is unavailable: " + detail);
         };

@@ -9,8 +9,10 @@ public final class ObjectStoreException extends IOException {
 
     /** The cause of a failure, as far as the store reported it. */
     public enum Reason {
-        /** The key, the multipart upload or the bucket does not exist. */
+        /** The key or the multipart upload does not exist. */
         NOT_FOUND,
+        /** The bucket does not exist at this endpoint, which says nothing about any object. */
+        BUCKET_NOT_FOUND,
         /** The store reports that the object ends before the requested range does. */
         OBJECT_TOO_SHORT,
         ACCESS_DENIED,

@@ -68,6 +68,11 @@ public final class ShardReplication {
         return services;
     }
 
+    /** Returns the size of the result of {@link #createServices}. */
+    public static int countServices(int shardCount) {
+        return 2 * shardCount;
+    }
+
     /** Passes each new image, before the changes of single partitions. */
     public void updateImage(MetadataImage newImage, long ownBrokerEpoch) {
         image = newImage;

@@ -13,13 +13,17 @@ import io.tierlog.common.system.SystemEnvironment;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.api.BrokerServices;
+import io.tierlog.server.api.ShardServices;
 import io.tierlog.server.network.ListenerConfig;
 import io.tierlog.server.status.BrokerMonitor;
+import io.tierlog.server.status.DescriptionExchange;
+import io.tierlog.server.status.StatusPage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +87,9 @@ public final class BrokerProcess implements AutoCloseable {
         resources.push(system);
 
         HttpServer http = HttpServer.start(environment, config);
-        Broker broker = Broker.start(environment, BrokerConfig.fromNodeConfig(config), store);
+        DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
+        Broker broker = Broker.start(
+                environment, BrokerConfig.fromNodeConfig(config), store, List.of(descriptionExchange.getService()));
         http.setReadinessCheck(() -> Optional.of("the broker waits for its registration with an active controller"));
         waitUntilReady(broker, config);
         BrokerServices services = new BrokerServices(
@@ -101,6 +107,8 @@ public final class BrokerProcess implements AutoCloseable {
         }
         BrokerMonitor monitor =
                 BrokerMonitor.start(services, broker.getLogServices().getFirst());
+        StatusPage.addRoutes(
+                http, new ShardServices(services, broker.getLogServices().getFirst()), descriptionExchange);
         http.setReadinessCheck(monitor::checkReadiness);
         resources.push(() -> http.setReadinessCheck(() -> Optional.of("the broker is stopping")));
         LOG.info(

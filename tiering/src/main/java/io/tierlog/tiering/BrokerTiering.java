@@ -10,6 +10,7 @@ import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.resource.StoreHealth;
 import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.tiering.scrub.Scrubber;
 import io.tierlog.tiering.upload.UploadResources;
 import io.tierlog.tiering.verify.HistoryVerifier;
 
@@ -21,6 +22,7 @@ public final class BrokerTiering {
     private final UploadResources uploadResources;
     private final ColdReads coldReads;
     private final HistoryVerifier verifier;
+    private final Scrubber scrubber;
 
     public BrokerTiering(
             NodeEnvironment environment,
@@ -40,12 +42,14 @@ public final class BrokerTiering {
         this.diskMonitor = new DiskMonitor(environment, config, storage, loop);
         this.uploadResources = new UploadResources(context, diskMonitor::areUploadsUrgent);
         this.coldReads = new ColdReads(context, loop, diskMonitor::areUploadsUrgent);
+        this.scrubber = new Scrubber(context, coldReads, uploadResources, diskMonitor::areUploadsUrgent);
         this.verifier = new HistoryVerifier(context, loop, coldReads);
     }
 
     /** Returns the tiering of the shard that runs on {@code loop}. */
     public ShardTiering createShardTiering(EventLoop loop) {
-        TieringShard shard = new TieringShard(context, diskMonitor, uploadResources, coldReads, loop);
+        TieringShard shard = new TieringShard(context, diskMonitor, uploadResources, coldReads, scrubber, loop);
+        scrubber.startShard(loop, shard.getReplicas());
         coldReads.addShardLoop(loop);
         diskMonitor.addPressureListener(() -> loop.execute(shard::evaluateAllReplicas));
         return shard;

@@ -3,7 +3,9 @@ package io.tierlog.tiering;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -66,6 +68,12 @@ public interface TieredLog {
 
     /** Returns how long the oldest closed segment has been waiting for its upload, or 0. */
     long getBacklogAgeMs();
+
+    /** Returns the local segment and the object that hold {@code offset}. It makes one attempt to load a manifest page. */
+    CompletableFuture<OffsetLocation> locateOffset(long offset);
+
+    /** Returns what retention would delete now under {@code config}. It makes one attempt to load each manifest page. */
+    CompletableFuture<RetentionPreview> previewRetention(TopicConfig config);
 
     /** Stops all work, before the log is deleted. */
     void close();

@@ -6,6 +6,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.TimestampMatch;
@@ -13,9 +14,12 @@ import io.tierlog.tiering.pressure.BacklogAge;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.pressure.WriteThrottle;
 import io.tierlog.tiering.read.ReplicaReader;
-import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.resource.RemoteChain;
 import io.tierlog.tiering.retention.LocalEviction;
 import io.tierlog.tiering.retention.RemoteRetention;
+import io.tierlog.tiering.retention.RetentionPreview;
+import io.tierlog.tiering.scrub.ReplicaScrubber;
+import io.tierlog.tiering.scrub.ScrubbedReplica;
 import io.tierlog.tiering.upload.LeaderUploads;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Connects the parts of one replica's tiering. Owned by the shard's event loop. The parts are level-triggered: every event
  * only requests an evaluation, in which each part compares the log with the metadata and starts what is due.
  */
-final class TieredReplica implements TieredLog, ReplicaContext {
+final class TieredReplica implements TieredLog, ScrubbedReplica {
     private static final long LARGE_SEGMENT_CLOSE_INTERVAL_NANOS =
             Duration.ofMillis(250).toNanos();
     private static final long SMALL_SEGMENT_CLOSE_INTERVAL_NANOS =
@@ -41,6 +45,7 @@ final class TieredReplica implements TieredLog, ReplicaContext {
     private final PartitionId partitionId;
     private final ReplicaReader reader;
     private final LocalEviction eviction;
+    private final ReplicaScrubber scrubber;
     private final WriteThrottle throttle;
     private final BacklogAge backlogAge = new BacklogAge();
     private @Nullable Topic topic;
@@ -62,6 +67,7 @@ final class TieredReplica implements TieredLog, ReplicaContext {
         this.throttle = new WriteThrottle(lastEarlyCloseNanos);
         this.reader = new ReplicaReader(shard.context, shard.coldReads, this);
         this.eviction = new LocalEviction(shard.context, shard.coldReads, this, shard.evictedBytes);
+        this.scrubber = new ReplicaScrubber(shard.scrubber, this);
     }
 
     @Override
@@ -159,6 +165,30 @@ final class TieredReplica implements TieredLog, ReplicaContext {
     @Override
     public long getBacklogAgeMs() {
         return backlogAge.computeAgeNanos(shard.context.getMonotonicNanos()) / 1_000_000;
+    }
+
+    @Override
+    public CompletableFuture<OffsetLocation> locateOffset(long offset) {
+        LocalSegment segment = log.findSegment(offset);
+        OffsetLocation.LocalFile file = segment == null ? null : OffsetLocation.LocalFile.describeSegment(segment);
+        RemoteChain chain = getChain();
+        return shard.coldReads
+                .findEntry(chain, offset)
+                .thenApply(entry -> new OffsetLocation(
+                        file,
+                        entry.filter(found -> found.startOffset() <= offset)
+                                .map(found -> OffsetLocation.RemoteObject.describeEntry(chain, found))
+                                .orElse(null)));
+    }
+
+    @Override
+    public CompletableFuture<RetentionPreview> previewRetention(TopicConfig config) {
+        return RetentionPreview.computePreview(shard.coldReads, this, config, this::getBacklogBytes);
+    }
+
+    @Override
+    public ReplicaScrubber getScrubber() {
+        return scrubber;
     }
 
     @Override

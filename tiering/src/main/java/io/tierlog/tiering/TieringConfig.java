@@ -1,5 +1,6 @@
 package io.tierlog.tiering;
 
+import io.tierlog.tiering.scrub.ScrubConfig;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 
@@ -17,6 +18,7 @@ import java.util.OptionalLong;
  * @param maxReadAheadBytes the read-ahead limit of one sequential reader
  * @param recentEntryCount the entries that stay in the metadata image; three times as many trigger a manifest page
  * @param pageEntryCount the most entries of a manifest page
+ * @param scrub from the node's settings, through {@link #withScrub}
  */
 public record TieringConfig(
         Path dataDirectory,
@@ -30,7 +32,8 @@ public record TieringConfig(
         long indexCacheBytes,
         long maxReadAheadBytes,
         int recentEntryCount,
-        int pageEntryCount) {
+        int pageEntryCount,
+        ScrubConfig scrub) {
     private static final int MIB = 1 << 20;
 
     public TieringConfig {
@@ -67,7 +70,8 @@ public record TieringConfig(
                 48 * MIB,
                 96 * MIB,
                 16,
-                2048);
+                2048,
+                ScrubConfig.DISABLED);
     }
 
     /**
@@ -87,7 +91,25 @@ public record TieringConfig(
                 8 << 10,
                 8 << 10,
                 2,
-                12);
+                12,
+                ScrubConfig.DISABLED);
+    }
+
+    public TieringConfig withScrub(ScrubConfig newScrub) {
+        return new TieringConfig(
+                dataDirectory,
+                localCapacityBytes,
+                chunkBytes,
+                partBytes,
+                uploadMemoryBytes,
+                maxRangeBytes,
+                downloadMemoryBytes,
+                chunkCacheBytes,
+                indexCacheBytes,
+                maxReadAheadBytes,
+                recentEntryCount,
+                pageEntryCount,
+                newScrub);
     }
 
     private static void checkMinimum(String name, long value, long minimum) {

@@ -9,8 +9,11 @@ import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.resource.TieringContext;
 import io.tierlog.tiering.retention.LocalEviction;
+import io.tierlog.tiering.scrub.Scrubber;
 import io.tierlog.tiering.upload.UploadResources;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -35,6 +38,7 @@ final class TieringShard implements ShardTiering {
     final DiskMonitor diskMonitor;
     final UploadResources uploadResources;
     final ColdReads coldReads;
+    final Scrubber scrubber;
     final EventLoop loop;
     final LongAdder evictedBytes;
     final LongAdder throttledWriteCount;
@@ -55,7 +59,9 @@ final class TieringShard implements ShardTiering {
             DiskMonitor diskMonitor,
             UploadResources uploadResources,
             ColdReads coldReads,
+            Scrubber scrubber,
             EventLoop loop) {
+        this.scrubber = scrubber;
         this.context = context;
         this.diskMonitor = diskMonitor;
         this.uploadResources = uploadResources;
@@ -94,6 +100,11 @@ final class TieringShard implements ShardTiering {
     @Override
     public float getDiskPressure() {
         return diskMonitor.getPressure();
+    }
+
+    /** Returns a live view. */
+    Collection<TieredReplica> getReplicas() {
+        return Collections.unmodifiableSet(replicas);
     }
 
     MetadataImage getImage() {

@@ -7,6 +7,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.simulatedio.StoreCall.Operation;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.scrub.ScrubConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,8 @@ class ColdReadTest {
             4 << 20,
             384 << 10,
             16,
-            2048);
+            2048,
+            ScrubConfig.DISABLED);
 
     private static final int FETCH_BYTES = 4096;
 

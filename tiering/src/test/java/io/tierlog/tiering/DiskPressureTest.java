@@ -3,6 +3,7 @@ package io.tierlog.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.tiering.scrub.ScrubConfig;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -29,7 +30,8 @@ class DiskPressureTest {
                     1 << 20,
                     1 << 20,
                     16,
-                    2048));
+                    2048,
+                    ScrubConfig.DISABLED));
     private final Simulation simulation = fixture.simulation;
     private final long[] nextWriteNanos = new long[2];
     private final long[] writtenBytes = new long[2];

@@ -34,7 +34,7 @@ final class TestBroker {
     LocalStorage storage;
 
     private final TieringFixture fixture;
-    private final TieringConfig config;
+    TieringConfig config;
     private Consumer<MetadataImage> imageListener;
     private EventLoop loop;
     private Topic appliedTopic;

@@ -2,6 +2,7 @@ package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.TextTable;
+import io.tierlog.server.operator.OperatorRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +14,9 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -194,6 +197,12 @@ public final class TopicCommand {
         @Nullable
         Integer partitionCount;
 
+        @Option(
+                names = "--dry-run",
+                order = 4,
+                description = "Validate the change and show which records it would delete, without applying it.")
+        boolean dryRun;
+
         @Override
         protected void runCommand() throws Exception {
             List<AlterConfigOp> changes = new ArrayList<>();
@@ -204,15 +213,25 @@ public final class TopicCommand {
             checkUsage(!changes.isEmpty() || partitionCount != null, "Give --config, --delete-config or --partitions");
             try (Admin admin = createAdmin()) {
                 if (!changes.isEmpty()) {
-                    admin.incrementalAlterConfigs(Map.of(getConfigResource(), changes))
+                    admin.incrementalAlterConfigs(
+                                    Map.of(getConfigResource(), changes),
+                                    new AlterConfigsOptions().validateOnly(dryRun))
                             .all()
                             .get();
                 }
                 if (partitionCount != null) {
-                    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount)))
+                    admin.createPartitions(
+                                    Map.of(topic, NewPartitions.increaseTo(partitionCount)),
+                                    new CreatePartitionsOptions().validateOnly(dryRun))
                             .all()
                             .get();
                 }
+            }
+            if (dryRun) {
+                RetentionDryRun result = RetentionDryRun.fetchResult(
+                        createOperatorClient(), new OperatorRequest.PreviewRetention(topic, settings, deletedSettings));
+                printResult(result, result.formatText());
+            } else {
                 printResult(Map.of("topic", topic), "Altered " + topic);
             }
         }

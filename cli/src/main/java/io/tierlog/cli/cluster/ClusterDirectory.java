@@ -1,8 +1,8 @@
 package io.tierlog.cli.cluster;
 
 import io.tierlog.cli.support.CommandException;
-import io.tierlog.cli.support.ParallelCalls;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.system.ParallelCalls;
 import io.tierlog.controller.ControllerProcess;
 import java.io.Closeable;
 import java.io.IOException;

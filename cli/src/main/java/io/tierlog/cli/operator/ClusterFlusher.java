@@ -2,10 +2,10 @@ package io.tierlog.cli.operator;
 
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
-import io.tierlog.cli.support.ParallelCalls;
 import io.tierlog.cli.support.Polling;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.system.ParallelCalls;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
 import io.tierlog.server.operator.FlushResult;

@@ -1,23 +1,30 @@
 package io.tierlog.cli.operator;
 
 import io.tierlog.broker.ReplicaStatus;
-import io.tierlog.cli.operator.ClusterStatus.Partition;
-import io.tierlog.cli.operator.ClusterStatus.Topic;
-import io.tierlog.cli.operator.ClusterStatus.Usage;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
-import io.tierlog.cli.support.Units;
+import io.tierlog.common.Units;
+import io.tierlog.metadata.PartitionHealth;
+import io.tierlog.server.status.ClusterStatus;
+import io.tierlog.server.status.ClusterStatus.Partition;
+import io.tierlog.server.status.ClusterStatus.Topic;
+import io.tierlog.server.status.ClusterStatus.Usage;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show brokers, topics, upload lag and every problem with what to do about it.")
 public final class StatusCommand extends ClientCommand {
+    private static final int MAX_SIMILAR_PROBLEM_COUNT = 3;
+
     @Option(
             names = "--topic",
             paramLabel = "NAME",
@@ -39,8 +46,7 @@ public final class StatusCommand extends ClientCommand {
     static String formatStatus(ClusterStatus status) {
         StringBuilder text = new StringBuilder("Cluster %s, generation %d: %s\n"
                 .formatted(status.clusterId(), status.generation(), status.healthy() ? "healthy" : "needs attention"));
-        status.problems()
-                .forEach(problem -> text.append("\n! %s\n  %s\n".formatted(problem.description(), problem.action())));
+        text.append(formatSummary(status)).append(formatProblems(status.problems()));
         text.append('\n').append(formatBrokers(status.brokers()));
         List<Topic> topics =
                 status.topics().stream().filter(entry -> !entry.internal()).toList();
@@ -54,9 +60,50 @@ public final class StatusCommand extends ClientCommand {
                                 .formatted(
                                         entry.name(),
                                         partition.metadata().index(),
-                                        formatRange(gap.startOffset(), gap.endOffset()))));
+                                        Units.formatOffsets(gap.startOffset(), gap.endOffset()))));
             }
         }
+        return text.toString();
+    }
+
+    private static String formatSummary(ClusterStatus status) {
+        Map<PartitionHealth, Long> partitionCounts = status.topics().stream()
+                .flatMap(entry -> entry.partitions().stream())
+                .collect(Collectors.groupingBy(Partition::getHealth, Collectors.counting()));
+        List<ClusterStatus.Counters> counters = status.brokers().stream()
+                .map(ClusterStatus.Broker::usage)
+                .filter(Objects::nonNull)
+                .map(Usage::counters)
+                .toList();
+        return "Partitions: %d healthy, %d under-replicated, %d below the minimum ISR, %d read-only, %d offline\nScrubber: %d objects checked and %d repaired since the brokers started\n"
+                .formatted(
+                        partitionCounts.getOrDefault(PartitionHealth.HEALTHY, 0L),
+                        partitionCounts.getOrDefault(PartitionHealth.UNDER_REPLICATED, 0L),
+                        partitionCounts.getOrDefault(PartitionHealth.UNDER_MIN_ISR, 0L),
+                        partitionCounts.getOrDefault(PartitionHealth.READ_ONLY, 0L),
+                        partitionCounts.getOrDefault(PartitionHealth.OFFLINE, 0L),
+                        counters.stream()
+                                .mapToLong(ClusterStatus.Counters::scrubbedObjectCount)
+                                .sum(),
+                        counters.stream()
+                                .mapToLong(ClusterStatus.Counters::repairedObjectCount)
+                                .sum());
+    }
+
+    /** Groups the problems by their action, so that a store outage in a large cluster still fits on one screen. */
+    private static String formatProblems(List<ClusterStatus.Problem> problems) {
+        StringBuilder text = new StringBuilder();
+        problems.stream()
+                .collect(Collectors.groupingBy(ClusterStatus.Problem::action, LinkedHashMap::new, Collectors.toList()))
+                .forEach((action, group) -> {
+                    group.stream()
+                            .limit(MAX_SIMILAR_PROBLEM_COUNT)
+                            .forEach(problem -> text.append("\n! ").append(problem.description()));
+                    if (group.size() > MAX_SIMILAR_PROBLEM_COUNT) {
+                        text.append("\n! ... and %d more brokers".formatted(group.size() - MAX_SIMILAR_PROBLEM_COUNT));
+                    }
+                    text.append("\n  ").append(action).append('\n');
+                });
         return text.toString();
     }
 
@@ -132,13 +179,9 @@ public final class StatusCommand extends ClientCommand {
                     metadata.leaderEpoch(),
                     metadata.replicas(),
                     metadata.isr(),
-                    formatRange(metadata.logStartOffset(), metadata.remoteEndOffset()),
-                    leader == null ? null : formatRange(leader.localStartOffset(), leader.highWatermark()));
+                    Units.formatOffsets(metadata.logStartOffset(), metadata.remoteEndOffset()),
+                    leader == null ? null : Units.formatOffsets(leader.localStartOffset(), leader.highWatermark()));
         }
         return table;
-    }
-
-    private static String formatRange(long startOffset, long endOffset) {
-        return endOffset <= startOffset ? "none" : "[" + startOffset + ", " + endOffset + ")";
     }
 }

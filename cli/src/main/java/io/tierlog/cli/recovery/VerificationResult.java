@@ -1,6 +1,6 @@
 package io.tierlog.cli.recovery;
 
-import io.tierlog.cli.support.Units;
+import io.tierlog.common.Units;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.ClusterDescription.TopicEntry;
+import io.tierlog.server.status.ClusterStatus;
 import io.tierlog.tiering.TieringStatus;
 import java.util.List;
 import java.util.Map;

@@ -41,6 +41,8 @@ public record NodeConfig(
         @Nullable URI storeEndpoint,
         @Nullable String storeRegion,
         long localCapacityBytes,
+        long scrubBytesPerSecond,
+        Duration scrubInterval,
         int shardCount,
         Duration producerIdExpiration) {
     private static final Endpoint DEFAULT_BROKER_ADDRESS = new Endpoint("127.0.0.1", 9092);
@@ -97,6 +99,8 @@ public record NodeConfig(
                 Settings.STORE_ENDPOINT.findValue(values).orElse(null),
                 Settings.STORE_REGION.findValue(values).orElse(null),
                 Settings.LOCAL_CAPACITY_BYTES.findValue(values).orElse(Long.MAX_VALUE),
+                Settings.SCRUB_BYTES_PER_SECOND.findValue(values).orElse(64L << 20),
+                Settings.SCRUB_INTERVAL.findValue(values).orElse(Duration.ofDays(7)),
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)));
         config.validateAddresses();

@@ -39,6 +39,13 @@ final class Settings {
             "producer.id.expiration.ms",
             value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
 
+    static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
+            "scrub.bytes.per.second", value -> value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE));
+    static final Setting<Duration> SCRUB_INTERVAL = new Setting<>(
+            "scrub.interval.ms",
+            value -> Duration.ofMillis(
+                    parsePositiveNumber(value, Duration.ofDays(3650).toMillis())));
+
     static final List<Setting<?>> ALL = List.of(
             ROLE,
             NODE_ID,
@@ -53,6 +60,8 @@ final class Settings {
             STORE_ENDPOINT,
             STORE_REGION,
             LOCAL_CAPACITY_BYTES,
+            SCRUB_BYTES_PER_SECOND,
+            SCRUB_INTERVAL,
             SHARD_COUNT,
             PRODUCER_ID_EXPIRATION);
 

@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.compression.StandardCompressionOptions;
+import io.netty.handler.codec.http.HttpContentCompressor;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -123,6 +125,11 @@ public final class HttpServer {
             timeout.cancel(false);
         });
         // No route takes a request body.
-        channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(0), new RouteHandler(routes));
+        channel.pipeline()
+                .addLast(
+                        new HttpServerCodec(),
+                        new HttpContentCompressor(StandardCompressionOptions.gzip()),
+                        new HttpObjectAggregator(0),
+                        new RouteHandler(routes));
     }
 }

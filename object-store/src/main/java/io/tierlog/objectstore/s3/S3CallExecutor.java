@@ -128,7 +128,7 @@ final class S3CallExecutor implements AutoCloseable {
         }
         if (failure instanceof S3Exception response) {
             return switch (response.statusCode()) {
-                case 404 -> Reason.NOT_FOUND;
+                case 404 -> classifyNotFound(response);
                 case 416 -> Reason.OBJECT_TOO_SHORT;
                 case 401, 403 -> Reason.ACCESS_DENIED;
                 case 429, 503 -> Reason.THROTTLED;
@@ -139,6 +139,18 @@ final class S3CallExecutor implements AutoCloseable {
             return Reason.TIMED_OUT;
         }
         return failure.getCause() == null ? Reason.UNAVAILABLE : classifyFailure(failure.getCause());
+    }
+
+    /** A 404 without S3's code for a missing key or upload may come from a proxy, and proves no absence. */
+    private static Reason classifyNotFound(S3Exception response) {
+        String errorCode = response.awsErrorDetails() == null
+                ? null
+                : response.awsErrorDetails().errorCode();
+        return switch (String.valueOf(errorCode)) {
+            case "NoSuchKey", "NoSuchUpload" -> Reason.NOT_FOUND;
+            case "NoSuchBucket" -> Reason.BUCKET_NOT_FOUND;
+            default -> Reason.UNAVAILABLE;
+        };
     }
 
     private static String describeFailure(Throwable failure) {

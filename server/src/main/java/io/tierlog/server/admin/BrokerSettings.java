@@ -66,6 +66,9 @@ final class BrokerSettings {
         addSetting("store.endpoint", ConfigDef.Type.STRING, config.storeEndpoint(), true);
         addSetting("store.region", ConfigDef.Type.STRING, config.storeRegion(), true);
         addSetting("local.capacity.bytes", ConfigDef.Type.LONG, config.localCapacityBytes(), true);
+        addSetting("scrub.bytes.per.second", ConfigDef.Type.LONG, config.scrubBytesPerSecond(), true);
+        addSetting(
+                "scrub.interval.ms", ConfigDef.Type.LONG, config.scrubInterval().toMillis(), true);
         addSetting("shard.count", ConfigDef.Type.INT, config.shardCount(), true);
         addSetting(
                 "producer.id.expiration.ms",

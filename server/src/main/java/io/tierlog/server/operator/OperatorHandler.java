@@ -65,13 +65,16 @@ public final class OperatorHandler {
                 services.refreshImage().thenCompose(image -> flushPartitions(image, flush));
             case OperatorRequest.VerifyChain verify -> new VerificationOperations(services).verifyChain(verify);
             case OperatorRequest.InspectBucket inspect -> new VerificationOperations(services).inspectBucket(inspect);
+            case OperatorRequest.LocateOffset locate -> new InspectionOperations(services).locateOffset(locate);
+            case OperatorRequest.PreviewRetention preview ->
+                new InspectionOperations(services).previewRetention(preview);
             case OperatorRequest.EnableDeletion _ ->
                 services.callController(new ControllerRequest.EnableDeletion()).thenApply(_ -> true);
             case OperatorRequest.RecoverPartition recover -> recoverPartition(recover);
         };
     }
 
-    private CompletableFuture<ClusterDescription> describeCluster() {
+    public CompletableFuture<ClusterDescription> describeCluster() {
         return services.confirmImage().handle((_, failure) -> failure == null).thenCompose(confirmed -> {
             MetadataImage image = services.getImage();
             return services.getBroker()
@@ -80,7 +83,7 @@ public final class OperatorHandler {
         });
     }
 
-    private CompletableFuture<BrokerDescription> describeBroker() {
+    public CompletableFuture<BrokerDescription> describeBroker() {
         BrokerServices broker = services.getBroker();
         return services.getLogService().describeReplicas().thenCombine(broker.measureDiskSpace(), (replicas, space) -> {
             SortedMap<String, Double> metrics = new TreeMap<>();

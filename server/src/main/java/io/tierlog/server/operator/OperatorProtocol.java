@@ -76,7 +76,7 @@ public final class OperatorProtocol {
     }
 
     /** Parses the bytes that follow the correlation id; throws {@link RequestException} for an error response. */
-    static <R> R decodeResponse(OperatorRequest<R> request, ByteBuffer response) throws IOException {
+    public static <R> R decodeResponse(OperatorRequest<R> request, ByteBuffer response) throws IOException {
         Errors error = Errors.forCode(response.getShort());
         byte[] body = new byte[response.remaining()];
         response.get(body);

@@ -2,8 +2,11 @@ package io.tierlog.server.operator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,13 @@ public sealed interface OperatorRequest<R> {
 
     /** Compares the next page of the bucket's listing with the metadata log. Any broker answers it. */
     record InspectBucket(@Nullable String continuationToken) implements OperatorRequest<BucketReport> {}
+
+    /** Finds the local segment and the object that hold an offset. Any broker with a replica of the partition answers it. */
+    record LocateOffset(String topic, int partitionIndex, long offset) implements OperatorRequest<OffsetLocation> {}
+
+    /** Reports what a change of a topic's settings would delete now from the partitions that the answering broker leads. */
+    record PreviewRetention(String topic, Map<String, String> settings, List<String> deletedSettings)
+            implements OperatorRequest<RetentionPreviews> {}
 
     /** Allows object deletion, which is off after a restore. Any broker answers it with true. */
     record EnableDeletion() implements OperatorRequest<Boolean> {}

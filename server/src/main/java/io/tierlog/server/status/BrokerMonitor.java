@@ -37,11 +37,6 @@ public final class BrokerMonitor {
         return monitor;
     }
 
-    /** Returns the metadata of the last sample. */
-    public MetadataImage getImage() {
-        return image;
-    }
-
     /**
      * Returns why the broker is not ready. It becomes ready when it has joined the ISR of each of its partitions that has a
      * leader, so that a rolling restart may go on. Later ISR changes do not count, since the broker still serves clients.

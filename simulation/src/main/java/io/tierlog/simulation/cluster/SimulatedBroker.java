@@ -13,6 +13,7 @@ import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.tiering.TieringConfig;
+import io.tierlog.tiering.scrub.ScrubConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,7 +88,8 @@ public final class SimulatedBroker {
                 getRack(),
                 shardCount,
                 StorageConfig.createTiny(DATA_DIRECTORY, shardCount, producerExpiration),
-                TieringConfig.createMinimal(DATA_DIRECTORY, capacityBytes),
+                TieringConfig.createMinimal(DATA_DIRECTORY, capacityBytes)
+                        .withScrub(new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
                 32 << 10);
         try {
             Broker started = Broker.start(

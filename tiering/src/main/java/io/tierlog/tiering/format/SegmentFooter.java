@@ -1,5 +1,7 @@
 package io.tierlog.tiering.format;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
@@ -7,10 +9,13 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The index and the identity of a segment object. The object is its chunks, the producer snapshot, and this footer,
@@ -68,6 +73,39 @@ public record SegmentFooter(
     /** Returns the index of the first chunk that ends above {@code offset}, or the chunk count. */
     public int findChunkIndex(long offset) {
         return SortedLists.findFirstAbove(chunks, Chunk::endOffset, offset);
+    }
+
+    /** Returns a digest of the encoded footer. A CRC would not do, because the encoding contains its own. */
+    public byte[] computeDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(encodeFooter());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Downloads the footer of the object {@code key}; see {@link #decodeCommittedFooter}. */
+    public static CompletableFuture<SegmentFooter> readCommittedFooter(
+            ObjectReader reader, String key, RemoteSegment entry) {
+        return reader.readRange(
+                key,
+                entry.objectSizeBytes() - entry.footerSizeBytes(),
+                entry.footerSizeBytes(),
+                response -> decodeCommittedFooter(ByteBufUtil.getBytes(response), key, entry));
+    }
+
+    /** Downloads and verifies the producer state at the end of this object. */
+    public CompletableFuture<byte[]> readProducerSnapshot(ObjectReader reader, BlockCodec codec) {
+        if (producerSnapshot.storedBytes() == 0) {
+            return CompletableFuture.completedFuture(new byte[0]);
+        }
+        String key = identity.formatKey();
+        return reader.readRange(key, producerSnapshot.position(), producerSnapshot.storedBytes(), response -> {
+            ByteBuf snapshot = codec.decodeBlock(producerSnapshot, response, producerSnapshot.position(), key);
+            byte[] contents = ByteBufUtil.getBytes(snapshot);
+            snapshot.release();
+            return contents;
+        });
     }
 
     byte[] encodeFooter() {

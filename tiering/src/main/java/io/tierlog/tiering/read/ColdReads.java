@@ -1,18 +1,17 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.storage.format.Decoder;
 import io.tierlog.tiering.format.ObjectReader;
-import io.tierlog.tiering.format.SegmentFooter;
-import io.tierlog.tiering.format.StoredBlock;
 import io.tierlog.tiering.resource.Futures;
 import io.tierlog.tiering.resource.RemoteChain;
 import io.tierlog.tiering.resource.TieringContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -59,6 +58,12 @@ public final class ColdReads {
         return Futures.startOn(loop, () -> catalog.loadPage(chain, page, INTERNAL_CLIENT_KEY));
     }
 
+    /** Returns the first committed entry that ends above {@code offset}. */
+    public CompletableFuture<Optional<RemoteSegment>> findEntry(RemoteChain chain, long offset) {
+        return Futures.startOn(loop, () -> catalog.loadEntries(chain, offset, INTERNAL_CLIENT_KEY))
+                .thenApply(entries -> Optional.ofNullable(RemoteChain.findEntry(entries, offset)));
+    }
+
     /** Returns a reader that bypasses the caches, and takes its share of the budgets as {@code clientKey}. */
     public ObjectReader createObjectReader(String clientKey) {
         return new ObjectReader() {
@@ -87,10 +92,13 @@ public final class ColdReads {
     }
 
     <T> CompletableFuture<T> searchLocalSegment(Callable<T> search) {
+        return runLocalTask(RemoteTimestampSearch.CLIENT_KEY, search);
+    }
+
+    /** Runs a blocking read of a local segment that delivers nothing to a client. */
+    public <T> CompletableFuture<T> runLocalTask(String clientKey, Callable<T> task) {
         return Futures.startOn(
-                loop,
-                () -> executor.runTask(
-                        RemoteTimestampSearch.CLIENT_KEY, context.config().maxRangeBytes(), search));
+                loop, () -> executor.runTask(clientKey, context.config().maxRangeBytes(), task));
     }
 
     <T> CompletableFuture<T> searchRemoteChain(
@@ -109,20 +117,8 @@ public final class ColdReads {
     CompletableFuture<byte[]> readProducerSnapshot(RemoteChain chain, long offset) {
         return Futures.startOn(
                 loop,
-                () -> catalog.findFooter(chain, offset, INTERNAL_CLIENT_KEY).thenCompose(this::downloadSnapshot));
-    }
-
-    private CompletableFuture<byte[]> downloadSnapshot(SegmentFooter footer) {
-        StoredBlock block = footer.producerSnapshot();
-        if (block.storedBytes() == 0) {
-            return CompletableFuture.completedFuture(new byte[0]);
-        }
-        String key = footer.identity().formatKey();
-        return downloader.downloadRange(key, block.position(), block.storedBytes(), INTERNAL_CLIENT_KEY, response -> {
-            ByteBuf snapshot = context.codec().decodeBlock(block, response, block.position(), key);
-            byte[] contents = ByteBufUtil.getBytes(snapshot);
-            snapshot.release();
-            return contents;
-        });
+                () -> catalog.findFooter(chain, offset, INTERNAL_CLIENT_KEY)
+                        .thenCompose(footer ->
+                                footer.readProducerSnapshot(createObjectReader(INTERNAL_CLIENT_KEY), context.codec())));
     }
 }

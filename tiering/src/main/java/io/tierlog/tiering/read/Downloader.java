@@ -3,14 +3,13 @@ package io.tierlog.tiering.read;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.Metrics;
-import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.tiering.format.ObjectReader.Decoder;
 import io.tierlog.tiering.resource.BufferPool;
 import io.tierlog.tiering.resource.FairBudget;
 import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.resource.StoreHealth;
 import io.tierlog.tiering.resource.TieringContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -116,11 +115,7 @@ final class Downloader {
             return;
         }
         Throwable cause = Futures.unwrapCause(error);
-        if (cause instanceof CorruptDataException
-                || cause instanceof NewerVersionException
-                || (cause instanceof ObjectStoreException failure
-                        && (failure.getReason() == ObjectStoreException.Reason.NOT_FOUND
-                                || failure.getReason() == ObjectStoreException.Reason.OBJECT_TOO_SHORT))) {
+        if (StoreHealth.indicatesDamage(cause) || cause instanceof NewerVersionException) {
             context.health().recordDamage(request.key(), request.position(), cause);
         }
     }

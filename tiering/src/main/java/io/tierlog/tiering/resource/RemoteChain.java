@@ -4,6 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.format.ObjectKeys;
 import io.tierlog.tiering.format.SortedLists;
 import java.util.List;
@@ -28,5 +29,13 @@ public record RemoteChain(UUID clusterId, PartitionId partitionId, RemoteLog rem
     /** Returns the first of {@code entries} that ends above {@code offset}, or null. */
     public static @Nullable RemoteSegment findEntry(List<RemoteSegment> entries, long offset) {
         return SortedLists.findElementAbove(entries, RemoteSegment::endOffset, offset);
+    }
+
+    /** Returns whether {@code segment} holds the batches that {@code entry} commits. */
+    public static boolean isSameSegment(LocalSegment segment, RemoteSegment entry) {
+        return segment.getStartOffset() == entry.startOffset()
+                && segment.getEndOffset() == entry.endOffset()
+                && segment.getSizeBytes() == entry.sizeBytes()
+                && segment.getChecksum() == entry.checksum();
     }
 }

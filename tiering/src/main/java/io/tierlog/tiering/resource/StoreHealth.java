@@ -1,7 +1,9 @@
 package io.tierlog.tiering.resource;
 
 import io.tierlog.common.Metrics;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Clock;
+import io.tierlog.objectstore.ObjectStoreException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +45,17 @@ public final class StoreHealth {
                 "tiering_damaged_objects",
                 "Committed objects that repeated reads found missing, short or corrupt.",
                 () -> getDamagedObjects().size());
+    }
+
+    /** Returns whether {@code error} says that an object is missing, short or corrupt. */
+    public static boolean indicatesDamage(Throwable error) {
+        return switch (Futures.unwrapCause(error)) {
+            case CorruptDataException _ -> true;
+            case ObjectStoreException failure ->
+                failure.getReason() == ObjectStoreException.Reason.NOT_FOUND
+                        || failure.getReason() == ObjectStoreException.Reason.OBJECT_TOO_SHORT;
+            default -> false;
+        };
     }
 
     /** Records the outcome of {@code call}, which concerns {@code key}, and returns it. */
@@ -88,7 +101,9 @@ public final class StoreHealth {
     private synchronized void recordOutcome(String key, @Nullable Throwable error) {
         if (error != null) {
             Throwable cause = Futures.unwrapCause(error);
-            lastFailure = new Failure(String.valueOf(cause.getMessage()), clock.getWallClockMillis(), true);
+            // A store that reports a missing object is working.
+            lastFailure = new Failure(
+                    String.valueOf(cause.getMessage()), clock.getWallClockMillis(), !indicatesDamage(cause));
             logFailure(key, cause);
         } else if (lastFailure != null && lastFailure.current()) {
             lastFailure = new Failure(lastFailure.message(), lastFailure.wallClockMs(), false);

@@ -9,6 +9,7 @@ import io.tierlog.storage.ReplicaLog;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.resource.RemoteChain;
 import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.resource.StoreHealth;
 import io.tierlog.tiering.resource.TieringContext;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class LocalEviction {
 
     private final ReplicaContext replica;
     private final ReplicaLog log;
+    private final StoreHealth storeHealth;
     private final LoadedPage loadedPage;
     private final LongAdder evictedBytes;
 
@@ -38,6 +40,7 @@ public final class LocalEviction {
     public LocalEviction(TieringContext context, ColdReads coldReads, ReplicaContext replica, LongAdder evictedBytes) {
         this.replica = replica;
         this.log = replica.getLog();
+        this.storeHealth = context.health();
         this.loadedPage = new LoadedPage(context, coldReads, replica);
         this.evictedBytes = evictedBytes;
     }
@@ -62,6 +65,10 @@ public final class LocalEviction {
             if (!due) {
                 return expiryTimeMs;
             }
+            if (entry.endOffset() > mandatoryEndOffset && isObjectDamaged(entry)) {
+                // The local segment may be the only intact copy, so only a lack of space evicts it before the repair.
+                return replica.getImage().clusterTimeMs() + 1;
+            }
             if (evictOldestSegment() == 0) {
                 // A truncation or reset is pending; the next image retries.
                 return replica.getImage().clusterTimeMs() + 1;
@@ -84,7 +91,7 @@ public final class LocalEviction {
             return 0;
         }
         LocalSegment segment = log.getSegments().getFirst();
-        if (!isSameSegment(segment, matchedEntries.getFirst())) {
+        if (!RemoteChain.isSameSegment(segment, matchedEntries.getFirst())) {
             discardAllEntries();
             return 0;
         }
@@ -141,7 +148,7 @@ public final class LocalEviction {
         List<LocalSegment> segments = log.getSegments();
         if (matchedCount > 0
                 && (segments.size() < matchedCount
-                        || !isSameSegment(segments.get(matchedCount - 1), matchedEntries.getLast()))) {
+                        || !RemoteChain.isSameSegment(segments.get(matchedCount - 1), matchedEntries.getLast()))) {
             discardAllEntries();
         }
     }
@@ -162,7 +169,7 @@ public final class LocalEviction {
             PageReference page = chain.findPage(segment.getStartOffset());
             List<RemoteSegment> entries = page == null ? chain.remoteLog().segments() : loadedPage.findEntries(page);
             RemoteSegment entry = entries == null ? null : RemoteChain.findEntry(entries, segment.getStartOffset());
-            if (entry == null || !isSameSegment(segment, entry)) {
+            if (entry == null || !RemoteChain.isSameSegment(segment, entry)) {
                 reportMismatch(segment, entry);
                 return;
             }
@@ -204,10 +211,8 @@ public final class LocalEviction {
         return -1;
     }
 
-    private static boolean isSameSegment(LocalSegment segment, RemoteSegment entry) {
-        return segment.getStartOffset() == entry.startOffset()
-                && segment.getEndOffset() == entry.endOffset()
-                && segment.getSizeBytes() == entry.sizeBytes()
-                && segment.getChecksum() == entry.checksum();
+    private boolean isObjectDamaged(RemoteSegment entry) {
+        List<String> damagedKeys = storeHealth.getDamagedObjects();
+        return !damagedKeys.isEmpty() && damagedKeys.contains(replica.getChain().formatSegmentKey(entry));
     }
 }

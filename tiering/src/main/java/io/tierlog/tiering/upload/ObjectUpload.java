@@ -26,9 +26,14 @@ final class ObjectUpload {
     /** Chooses a new object id, and so a key that has never been used. */
     ObjectUpload(
             TieringContext context, ReplicaContext replica, OpenUpload.Kind kind, int leaderEpoch, long startOffset) {
+        this(context, replica, new OpenUpload(kind, context.environment().generateId(), leaderEpoch, startOffset));
+    }
+
+    /** Uses the key of {@code descriptor}; only a repair does so for a committed object. */
+    ObjectUpload(TieringContext context, ReplicaContext replica, OpenUpload descriptor) {
         this.context = context;
         this.replica = replica;
-        this.descriptor = new OpenUpload(kind, context.environment().generateId(), leaderEpoch, startOffset);
+        this.descriptor = descriptor;
         this.key = ObjectKeys.formatKey(replica.getImage().clusterId(), replica.getPartitionId(), descriptor);
     }
 

@@ -42,6 +42,8 @@ final class SegmentTransfer {
     private final ObjectUpload upload;
     private final SegmentEncoder encoder;
     private final int partBytes;
+    private final byte[] producerSnapshot;
+    private final @Nullable RepairInputs repairInputs;
     private final CompletableFuture<RemoteSegment> result = new CompletableFuture<>();
     private final List<CompletableFuture<UploadedPart>> uploadedParts = new ArrayList<>();
     private @Nullable MultipartUpload multipartUpload;
@@ -53,7 +55,8 @@ final class SegmentTransfer {
             ReplicaContext replica,
             ObjectUpload upload,
             long batchBytes,
-            SegmentEncoder.Source source) {
+            SegmentEncoder.Source source,
+            @Nullable RepairInputs repairInputs) {
         TieringContext context = resources.context;
         OpenUpload descriptor = upload.getDescriptor();
         this.resources = resources;
@@ -61,6 +64,8 @@ final class SegmentTransfer {
         this.loop = replica.getEventLoop();
         this.store = context.store();
         this.upload = upload;
+        this.producerSnapshot = source.producerSnapshot();
+        this.repairInputs = repairInputs;
         SegmentFooter.Identity identity = new SegmentFooter.Identity(
                 replica.getImage().clusterId(),
                 replica.getPartitionId(),
@@ -73,9 +78,16 @@ final class SegmentTransfer {
                 SegmentEncoder.computeMaxObjectBytes(batchBytes, source.producerSnapshot().length));
     }
 
-    /** Writes the closed {@code segment} under the key of {@code upload}, which has begun, and returns its entry. */
+    /**
+     * Writes the closed {@code segment} under the key of {@code upload}, which has begun, and returns its entry.
+     * With {@code repairInputs}, the key is a committed one, and the transfer fails unless it reproduces the committed bytes.
+     */
     static CompletableFuture<RemoteSegment> transferSegment(
-            UploadResources resources, ReplicaContext replica, ObjectUpload upload, LocalSegment segment) {
+            UploadResources resources,
+            ReplicaContext replica,
+            ObjectUpload upload,
+            LocalSegment segment,
+            @Nullable RepairInputs repairInputs) {
         if (upload.isCancelled()) {
             return CompletableFuture.failedFuture(upload.createCancellation());
         }
@@ -86,11 +98,14 @@ final class SegmentTransfer {
         long checksum = segment.getChecksum();
         CompletableFuture<SegmentEncoder.Source> source = log.openSegment(segment, endOffset)
                 .thenCombine(
-                        log.readProducerSnapshot(endOffset),
+                        repairInputs == null
+                                ? log.readProducerSnapshot(endOffset)
+                                : CompletableFuture.completedFuture(repairInputs.producerSnapshot()),
                         (reader, snapshot) ->
                                 new SegmentEncoder.Source(reader, endOffset, dataEpoch, checksum, snapshot));
         return Futures.completeOn(replica.getEventLoop(), source).thenCompose(openedSource -> {
-            SegmentTransfer transfer = new SegmentTransfer(resources, replica, upload, batchBytes, openedSource);
+            SegmentTransfer transfer =
+                    new SegmentTransfer(resources, replica, upload, batchBytes, openedSource, repairInputs);
             transfer.requestNextPart();
             return transfer.result;
         });
@@ -118,7 +133,10 @@ final class SegmentTransfer {
     }
 
     private void sendEncodedPart(Part part) {
-        if (multipartUpload != null) {
+        if (repairInputs != null && encoder.isComplete() && !repairInputs.matchesFooter(encoder.getFooter())) {
+            stopEncoding(
+                    part, new IOException("this release encodes the segment to other bytes than the committed ones"));
+        } else if (multipartUpload != null) {
             uploadPart(multipartUpload, part);
         } else if (encoder.isComplete()) {
             encoder.close();
@@ -180,7 +198,15 @@ final class SegmentTransfer {
     }
 
     private void finishTransfer(CompletableFuture<Void> lastCall) {
-        loop.handleCompletion(lastCall, _ -> result.complete(encoder.getFooter().createEntry(0)), this::failTransfer);
+        loop.handleCompletion(
+                lastCall,
+                _ -> {
+                    SegmentFooter footer = encoder.getFooter();
+                    resources.repairInputs.addInputs(
+                            footer.identity().segmentId(), new RepairInputs(producerSnapshot, footer.computeDigest()));
+                    result.complete(footer.createEntry(0));
+                },
+                this::failTransfer);
     }
 
     private void stopEncoding(Part part, Throwable error) {

@@ -144,8 +144,8 @@ final class SegmentUploader {
                         replica.getPartitionId(),
                         resources.computeSlotCount(segment.getSizeBytes()),
                         () -> upload.beginUpload()
-                                .thenCompose(
-                                        _ -> SegmentTransfer.transferSegment(resources, replica, upload, segment))),
+                                .thenCompose(_ ->
+                                        SegmentTransfer.transferSegment(resources, replica, upload, segment, null))),
                 entry -> {
                     resources.segmentCount.increment();
                     resources.batchBytes.add(entry.sizeBytes());

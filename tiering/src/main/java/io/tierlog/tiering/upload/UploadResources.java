@@ -21,6 +21,7 @@ public final class UploadResources {
     final FairBudget slots = new FairBudget(SLOT_COUNT, PARTITION_SLOT_COUNT);
     final FairBudget memory;
     final BufferPool buffers;
+    final RepairInputs.Cache repairInputs;
     final LongAdder segmentCount;
     final LongAdder batchBytes;
     final LongAdder objectBytes;
@@ -38,6 +39,7 @@ public final class UploadResources {
         long memoryBytes = context.config().uploadMemoryBytes();
         this.memory = new FairBudget(memoryBytes, memoryBytes / 2);
         this.buffers = new BufferPool(context.environment().allocator(), memoryBytes);
+        this.repairInputs = new RepairInputs.Cache(context.config().indexCacheBytes() / 2);
         Threads threads = context.environment().threads();
         int threadCount = Math.clamp(threads.getProcessorCount() / 2, 2, 8);
         this.normalWorker = threads.createWorker("upload", threadCount, Threads.Priority.BACKGROUND);

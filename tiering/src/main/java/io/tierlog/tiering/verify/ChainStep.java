@@ -166,12 +166,7 @@ final class ChainStep {
 
     private CompletableFuture<Optional<Damage>> checkSegment(RemoteSegment entry) {
         String key = chain.formatSegmentKey(entry);
-        return verifier.reader
-                .readRange(
-                        key,
-                        entry.objectSizeBytes() - entry.footerSizeBytes(),
-                        entry.footerSizeBytes(),
-                        response -> SegmentFooter.decodeCommittedFooter(ByteBufUtil.getBytes(response), key, entry))
+        return SegmentFooter.readCommittedFooter(verifier.reader, key, entry)
                 .thenCompose(footer -> SegmentCheck.checkContents(verifier.reader, verifier.context.codec(), footer))
                 .thenApply(_ -> Optional.<Damage>empty())
                 .exceptionallyCompose(

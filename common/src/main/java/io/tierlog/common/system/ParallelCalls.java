@@ -1,4 +1,4 @@
-package io.tierlog.cli.support;
+package io.tierlog.common.system;
 
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,16 +1,15 @@
-package io.tierlog.cli.operator;
+package io.tierlog.server.status;
 
-import io.tierlog.cli.operator.ClusterStatus.Broker;
-import io.tierlog.cli.operator.ClusterStatus.Problem;
-import io.tierlog.cli.operator.ClusterStatus.Topic;
-import io.tierlog.cli.operator.ClusterStatus.Usage;
-import io.tierlog.cli.support.Units;
+import io.tierlog.common.Units;
 import io.tierlog.metadata.BrokerRegistration;
-import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import io.tierlog.metadata.PartitionHealth;
+import io.tierlog.server.status.ClusterStatus.Broker;
+import io.tierlog.server.status.ClusterStatus.Problem;
+import io.tierlog.server.status.ClusterStatus.Topic;
+import io.tierlog.server.status.ClusterStatus.Usage;
 import io.tierlog.tiering.TieringStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Derives the problems of a cluster from its state, the most severe first. */
 final class HealthCheck {
@@ -34,39 +33,29 @@ final class HealthCheck {
                     "Start the stopped controllers. Until then there is no failover and no upload is committed."));
         }
         check.checkPartitions(
-                partition -> partition.leaderId() < 0,
-                "without a leader",
-                "Start the brokers that hold their replicas.");
+                PartitionHealth.OFFLINE, "without a leader", "Start the brokers that hold their replicas.");
         check.checkPartitions(
-                PartitionEntry::readOnly,
+                PartitionHealth.READ_ONLY,
                 "read-only, because every copy of the tail is lost",
                 "Bring back a broker with an intact disk, or run 'tierlog partition recover --accept-data-loss'.");
         check.checkPartitions(
-                partition -> isWritable(partition) && partition.isr().size() < partition.minIsrSize(),
+                PartitionHealth.UNDER_MIN_ISR,
                 "below min.insync.replicas, so writes are refused",
                 "Start the stopped brokers. Writes resume when a follower has caught up.");
         check.checkPartitions(
-                partition -> isWritable(partition)
-                        && partition.isr().size() >= partition.minIsrSize()
-                        && partition.isr().size()
-                                < partition.replicas().size()
-                                        - partition.addingReplicas().size(),
+                PartitionHealth.UNDER_REPLICATED,
                 "under-replicated",
                 "Start or replace the stopped brokers. A running follower rejoins by itself.");
         brokers.forEach(broker -> check.checkBroker(broker));
         return List.copyOf(check.problems);
     }
 
-    private static boolean isWritable(PartitionEntry partition) {
-        return partition.leaderId() >= 0 && !partition.readOnly();
-    }
-
-    private void checkPartitions(Predicate<PartitionEntry> condition, String description, String action) {
+    private void checkPartitions(PartitionHealth health, String description, String action) {
         List<String> names = topics.stream()
                 .flatMap(topic -> topic.partitions().stream()
-                        .map(ClusterStatus.Partition::metadata)
-                        .filter(condition)
-                        .map(partition -> topic.name() + "-" + partition.index()))
+                        .filter(partition -> partition.getHealth() == health)
+                        .map(partition ->
+                                topic.name() + "-" + partition.metadata().index()))
                 .toList();
         if (!names.isEmpty()) {
             String examples = String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_PARTITION_COUNT)));
@@ -104,7 +93,7 @@ final class HealthCheck {
                                             name,
                                             tiering.damagedObjects().size(),
                                             tiering.damagedObjects().getFirst()),
-                            "Their records are neither served nor skipped. Run 'tierlog verify', and restore the objects in the bucket."));
+                            "The scrubber repairs them from local copies, and logs why it cannot. Then run 'tierlog verify', and restore the objects in the bucket."));
         }
         if (tiering.diskPressure() >= DISK_PRESSURE_THRESHOLD) {
             problems.add(
@@ -123,17 +112,22 @@ final class HealthCheck {
         }
         if (usage.uploadLagMs() >= UPLOAD_LAG_THRESHOLD_MS) {
             problems.add(new Problem(
-                    "%s is %s behind with uploads (%s)"
+                    "%s is %s behind with uploads (%s)%s"
                             .formatted(
                                     name,
                                     Units.formatDuration(usage.uploadLagMs()),
-                                    Units.formatBytes(tiering.backlogBytes())),
+                                    Units.formatBytes(tiering.backlogBytes()),
+                                    tiering.timeUntilFullMs() < 0
+                                            ? ""
+                                            : ", and its disk is full in "
+                                                    + Units.formatDuration(tiering.timeUntilFullMs())),
                     "Check the store's errors and bandwidth. Nothing is deleted before its upload."));
         }
         if (usage.damagedSegmentCount() > 0) {
-            problems.add(new Problem(
-                    "%s has %d damaged segments".formatted(name, usage.damagedSegmentCount()),
-                    "They are never served. Check the disk, and see the broker's log for the files."));
+            problems.add(
+                    new Problem(
+                            "%s has %d damaged segments".formatted(name, usage.damagedSegmentCount()),
+                            "They are never served, and are copied from another replica or evicted. Check the disk; the broker's log names the files."));
         }
     }
 }

@@ -1,11 +1,13 @@
-package io.tierlog.cli.operator;
+package io.tierlog.server.status;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tierlog.broker.ReplicaStatus;
-import io.tierlog.cli.support.ParallelCalls;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.system.ParallelCalls;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.PartitionHealth;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
@@ -55,7 +57,16 @@ public record ClusterStatus(
             long diskUsableBytes,
             int damagedSegmentCount,
             long storeErrorCount,
-            TieringStatus tiering) {}
+            TieringStatus tiering,
+            Counters counters) {}
+
+    /** Totals since the start of a broker; {@code uploadedBytes} counts batches as produced. */
+    public record Counters(
+            long producedBytes,
+            long sentBytes,
+            long uploadedBytes,
+            long scrubbedObjectCount,
+            long repairedObjectCount) {}
 
     /** One topic. */
     public record Topic(String name, boolean internal, List<Partition> partitions) {}
@@ -63,7 +74,17 @@ public record ClusterStatus(
     /** One partition; {@code leaderReplica} is null if there is no leader or it did not answer. */
     public record Partition(
             @JsonUnwrapped PartitionEntry metadata,
-            @Nullable ReplicaStatus leaderReplica) {}
+            @Nullable ReplicaStatus leaderReplica) {
+        @JsonProperty
+        public PartitionHealth getHealth() {
+            return PartitionHealth.classifyReplicas(
+                    metadata.leaderId(),
+                    metadata.readOnly(),
+                    metadata.isr().size(),
+                    metadata.minIsrSize(),
+                    metadata.replicas().size() - metadata.addingReplicas().size());
+        }
+    }
 
     /** Queries the cluster. A broker that does not answer is reported as a problem. */
     public static ClusterStatus fetchStatus(OperatorClient client) throws IOException, InterruptedException {
@@ -75,7 +96,9 @@ public record ClusterStatus(
         return joinDescriptions(cluster, descriptions);
     }
 
-    static ClusterStatus joinDescriptions(ClusterDescription cluster, Map<Integer, BrokerDescription> descriptions) {
+    /** Derives the status from {@code descriptions}, which lacks the brokers that did not answer. */
+    public static ClusterStatus joinDescriptions(
+            ClusterDescription cluster, Map<Integer, BrokerDescription> descriptions) {
         List<Broker> brokers = cluster.brokers().stream()
                 .map(entry -> {
                     BrokerDescription description = descriptions.get(entry.brokerId());
@@ -147,7 +170,17 @@ public record ClusterStatus(
                 replicas.stream().mapToLong(ReplicaStatus::backlogAgeMs).max().orElse(0),
                 broker.diskUsableBytes(),
                 replicas.stream().mapToInt(ReplicaStatus::damagedSegmentCount).sum(),
-                broker.metrics().getOrDefault("store_errors_total", 0.0).longValue(),
-                broker.tiering());
+                getCounter(broker, "store_errors_total"),
+                broker.tiering(),
+                new Counters(
+                        getCounter(broker, "produced_bytes_total"),
+                        getCounter(broker, "client_sent_bytes_total"),
+                        getCounter(broker, "tiering_uploaded_bytes_total"),
+                        getCounter(broker, "scrub_intact_objects_total"),
+                        getCounter(broker, "scrub_repaired_objects_total")));
+    }
+
+    private static long getCounter(BrokerDescription broker, String name) {
+        return broker.metrics().getOrDefault(name, 0.0).longValue();
     }
 }

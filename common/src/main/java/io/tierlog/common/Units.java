@@ -1,4 +1,4 @@
-package io.tierlog.cli.support;
+package io.tierlog.common;
 
 import java.time.Duration;
 import java.util.List;
@@ -27,5 +27,10 @@ public final class Units {
             return duration.toMinutes() + " min";
         }
         return duration.toDays() < 2 ? duration.toHours() + " h" : duration.toDays() + " days";
+    }
+
+    /** Formats the offsets {@code [startOffset, endOffset)}. */
+    public static String formatOffsets(long startOffset, long endOffset) {
+        return endOffset <= startOffset ? "none" : "[" + startOffset + ", " + endOffset + ")";
     }
 }

@@ -1,0 +1,7 @@
+package io.tierlog.server.operator;
+
+import io.tierlog.tiering.retention.RetentionPreview;
+import java.util.List;
+
+/** What a retention change would delete from the partitions that one broker leads. */
+public record RetentionPreviews(List<RetentionPreview> partitions) {}

@@ -1,0 +1,109 @@
+package io.tierlog.server.status;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tierlog.common.http.HttpContent;
+import io.tierlog.common.http.HttpServer;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.operator.BrokerDescription;
+import io.tierlog.server.operator.ClusterDescription;
+import io.tierlog.server.operator.OperatorHandler;
+import io.tierlog.tiering.resource.Futures;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The read-only status page of a broker: static files, and the document that they poll. Owned by the HTTP event loop. */
+public final class StatusPage {
+    /** Viewers share one document for this long, so the cluster's work does not grow with their number. */
+    private static final Duration DOCUMENT_LIFETIME = Duration.ofSeconds(1);
+
+    /** The content of {@code /status.json}; {@code cluster} is the document of {@code status --json}. */
+    record Document(long timeMs, int brokerId, ClusterStatus cluster) {}
+
+    private final ObjectMapper mapper = new ObjectMapper();
+    private final EventLoop loop;
+    private final ShardServices services;
+    private final DescriptionExchange exchange;
+    private @Nullable CompletableFuture<HttpContent> document;
+
+    private StatusPage(EventLoop loop, ShardServices services, DescriptionExchange exchange) {
+        this.loop = loop;
+        this.services = services;
+        this.exchange = exchange;
+    }
+
+    /** Adds the page to {@code http}, on whose event loop {@code exchange} runs. */
+    public static void addRoutes(HttpServer http, ShardServices services, DescriptionExchange exchange)
+            throws IOException {
+        exchange.setLocalDescription(
+                () -> Futures.startOn(services.getEventLoop(), new OperatorHandler(services)::describeBroker));
+        http.addRoute("/", loadFile("index.html", "text/html"));
+        http.addRoute("/status.css", loadFile("status.css", "text/css"));
+        http.addRoute("/status.js", loadFile("status.js", "text/javascript"));
+        http.addRoute("/status.json", new StatusPage(http.getEventLoop(), services, exchange)::getDocument);
+    }
+
+    private static HttpServer.Route loadFile(String name, String mediaType) throws IOException {
+        try (InputStream input =
+                Objects.requireNonNull(StatusPage.class.getResourceAsStream("/status-page/" + name), name)) {
+            HttpContent content =
+                    new HttpContent(HttpResponseStatus.OK, mediaType + "; charset=utf-8", input.readAllBytes());
+            return () -> CompletableFuture.completedFuture(content);
+        }
+    }
+
+    private CompletableFuture<HttpContent> getDocument() {
+        if (document == null) {
+            document = Futures.completeOn(loop, Futures.startOn(services.getEventLoop(), this::describeCluster))
+                    .thenCompose(this::createDocument);
+            loop.handleCompletion(
+                    document, _ -> loop.schedule(DOCUMENT_LIFETIME, () -> document = null), _ -> document = null);
+        }
+        return document;
+    }
+
+    private record Metadata(ClusterDescription description, Collection<BrokerRegistration> brokers) {}
+
+    /** Called on the shard. */
+    private CompletableFuture<Metadata> describeCluster() {
+        Collection<BrokerRegistration> brokers = services.getImage().brokers().values();
+        return new OperatorHandler(services)
+                .describeCluster()
+                .thenApply(description -> new Metadata(description, brokers));
+    }
+
+    private CompletableFuture<HttpContent> createDocument(Metadata metadata) {
+        long timeMs = services.getBroker().environment().clock().getWallClockMillis();
+        Map<Integer, BrokerDescription> descriptions = new HashMap<>();
+        CompletableFuture<?>[] fetches = metadata.brokers().stream()
+                .filter(broker -> broker.status() != BrokerRegistration.Status.FENCED)
+                .map(broker -> exchange.fetchDescription(broker)
+                        .thenAccept(answer ->
+                                answer.ifPresent(description -> descriptions.put(description.brokerId(), description))))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(fetches)
+                .thenApply(_ -> encodeDocument(new Document(
+                        timeMs,
+                        services.getBrokerId(),
+                        ClusterStatus.joinDescriptions(metadata.description(), descriptions))));
+    }
+
+    private HttpContent encodeDocument(Document content) {
+        try {
+            return new HttpContent(HttpResponseStatus.OK, "application/json", mapper.writeValueAsBytes(content));
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,211 @@
+// Polls status.json and renders it. Text reaches the page only as text nodes, never as markup.
+const POLL_INTERVAL_MS = 2000;
+const REQUEST_TIMEOUT_MS = 20000;
+const PAGE_SIZE = 50;
+const UNKNOWN = '–';
+const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB', 'EiB'];
+const HEALTH_BADGES = {
+  HEALTHY: ['healthy', 'good'],
+  UNDER_REPLICATED: ['under-replicated', 'warning'],
+  UNDER_MIN_ISR: ['writes refused', 'critical'],
+  READ_ONLY: ['read-only', 'critical'],
+  OFFLINE: ['offline', 'critical'],
+};
+
+let current = null;
+let previous = null;
+let pageIndex = 0;
+
+const getElement = (id) => document.getElementById(id);
+const sumValues = (items, getValue) => items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
+const formatCount = (count) => count.toLocaleString('en-US');
+const formatRate = (rate) => (rate === null ? UNKNOWN : `${formatBytes(rate)}/s`);
+const formatOffsets = (start, end) => (end > start ? `[${start}, ${end})` : 'none');
+
+function formatBytes(byteCount) {
+  const exponent = Math.floor(Math.log2(Math.max(1, byteCount)) / 10);
+  return `${(byteCount / 1024 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${BYTE_UNITS[exponent]}`;
+}
+
+function formatDuration(durationMs) {
+  const [unit, unitMs] = [['days', 86400000], ['h', 3600000], ['min', 60000]]
+    .find(([, lengthMs]) => durationMs >= 2 * lengthMs) ?? ['s', 1000];
+  return `${Math.floor(durationMs / unitMs)} ${unit}`;
+}
+
+function createElement(tagName, className, ...children) {
+  const element = document.createElement(tagName);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+const createCell = (...children) => createElement('td', '', ...children);
+const createNumberCell = (text) => createElement('td', 'number', text);
+const createBadge = (text, severity) => createElement('span', `badge ${severity}`, text);
+
+/** Returns a cell whose text may be cut off, with the whole text as its tooltip. */
+function createNameCell(text) {
+  return Object.assign(createCell(text), {title: text});
+}
+
+/** Returns a bar of [className, size] parts, scaled to totalSize. */
+function createBar(parts, totalSize) {
+  return createElement('span', 'bar', ...parts.filter(([, size]) => size > 0).map(([className, size]) => {
+    const part = createElement('span', className);
+    part.style.width = `${100 * size / totalSize}%`;
+    return part;
+  }));
+}
+
+/** Returns the rate of one of a broker's byte counters, or null before the second sample and after a restart. */
+function computeRate(broker, counterName) {
+  const earlierUsage = previous?.cluster.brokers.find((other) => other.brokerId === broker.brokerId)?.usage;
+  if (!broker.usage || !earlierUsage) {
+    return null;
+  }
+  const byteCount = broker.usage.counters[counterName] - earlierUsage.counters[counterName];
+  return byteCount < 0 ? null : 1000 * byteCount / (current.timeMs - previous.timeMs);
+}
+
+function renderSummary() {
+  const {cluster} = current;
+  const partitions = cluster.topics.flatMap((topic) => topic.partitions);
+  const formatTotalRate = (counterName) =>
+    formatRate(previous && sumValues(cluster.brokers, (broker) => computeRate(broker, counterName)));
+  getElement('health').textContent = cluster.healthy ? 'Healthy' : 'Needs attention';
+  getElement('health').className = `badge ${cluster.healthy ? 'good' : 'critical'}`;
+  getElement('source').textContent = `Cluster ${cluster.clusterId} · generation ${cluster.generation} · `
+    + `from broker ${current.brokerId} at ${new Date(current.timeMs).toLocaleTimeString()}`;
+  getElement('totals').replaceChildren(...[
+    ['Produced', formatTotalRate('producedBytes')],
+    ['Sent to clients', formatTotalRate('sentBytes')],
+    ['Uploaded', formatTotalRate('uploadedBytes')],
+    ['Remote history', formatBytes(sumValues(partitions, (partition) => partition.remoteSizeBytes))],
+    ['Not uploaded', formatBytes(sumValues(partitions, (partition) => partition.leaderReplica?.backlogBytes))],
+    ['Healthy partitions', `${formatCount(partitions.filter((partition) => partition.health === 'HEALTHY').length)} `
+      + `of ${formatCount(partitions.length)}`],
+  ].map(([name, value]) => createElement('div', '', createElement('dt', '', name), createElement('dd', '', value))));
+  getElement('problem-section').hidden = cluster.problems.length === 0;
+  getElement('problems').replaceChildren(...cluster.problems.map((problem) => createElement(
+    'li', 'notice', createElement('strong', '', problem.description), createElement('div', 'muted', problem.action))));
+}
+
+function createBrokerRow(broker) {
+  const {usage} = broker;
+  const state = usage ? createBadge(broker.status.toLowerCase(), broker.status === 'ACTIVE' ? 'good' : 'warning')
+    : createBadge(broker.status === 'ACTIVE' ? 'no answer' : 'down', 'critical');
+  const row = createElement('tr', '', createCell(broker.brokerId), createNameCell(broker.address),
+    createNameCell(broker.rack ?? UNKNOWN), createCell(state));
+  if (!usage) {
+    row.append(Object.assign(createCell(), {colSpan: 9}));
+    return row;
+  }
+  const {backlogBytes, usedBytes, capacityBytes, timeUntilFullMs} = usage.tiering;
+  row.append(
+    createNumberCell(`${usage.leaderCount} of ${usage.replicaCount}`),
+    ...['producedBytes', 'sentBytes', 'uploadedBytes'].map((name) => createNumberCell(formatRate(computeRate(broker, name)))),
+    createNumberCell(formatBytes(backlogBytes)),
+    createNumberCell(formatDuration(usage.uploadLagMs)),
+    createElement('td', 'capacity', createBar([['both', usedBytes - backlogBytes], ['local', backlogBytes]], capacityBytes),
+      `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`),
+    createNumberCell(timeUntilFullMs < 0 ? UNKNOWN : formatDuration(timeUntilFullMs)),
+    createNumberCell(formatCount(usage.storeErrorCount)));
+  return row;
+}
+
+/** Returns the bar of a partition's offsets by tier. Without an answer from the leader, it shows only the remote ones. */
+function createTierBar(partition) {
+  const {logStartOffset, leaderReplica} = partition;
+  const remoteEndOffset = Math.max(logStartOffset, partition.remoteEndOffset);
+  const localStartOffset = Math.min(remoteEndOffset, Math.max(logStartOffset, leaderReplica?.localStartOffset ?? Infinity));
+  const skippedCount = sumValues(partition.gaps, (gap) => Math.max(0, gap.endOffset - Math.max(gap.startOffset, logStartOffset)));
+  const parts = [
+    ['remote', Math.max(0, localStartOffset - logStartOffset - skippedCount)],
+    ['both', remoteEndOffset - localStartOffset],
+    ['local', Math.max(0, (leaderReplica?.highWatermark ?? 0) - remoteEndOffset)],
+  ];
+  return createBar(parts, sumValues(parts, ([, offsetCount]) => offsetCount));
+}
+
+function createPartitionRow({name, partition}) {
+  const leader = partition.leaderReplica;
+  const replicas = partition.replicas.map((brokerId) =>
+    createElement('span', partition.isr.includes(brokerId) ? '' : 'out-of-sync', brokerId));
+  return createElement('tr', '',
+    createNameCell(name),
+    createCell(createBadge(...HEALTH_BADGES[partition.health])),
+    createNumberCell(partition.leaderId < 0 ? UNKNOWN : partition.leaderId),
+    createElement('td', 'replicas', ...replicas),
+    createNumberCell(formatOffsets(partition.logStartOffset, partition.remoteEndOffset)),
+    createNumberCell(leader ? formatOffsets(leader.localStartOffset, leader.highWatermark) : UNKNOWN),
+    createCell(createTierBar(partition)),
+    createNumberCell(formatBytes(partition.remoteSizeBytes)),
+    createNumberCell(leader ? formatBytes(leader.backlogBytes) : UNKNOWN));
+}
+
+function renderPartitions() {
+  const filterText = getElement('filter').value.trim().toLowerCase();
+  const onlyUnhealthy = getElement('only-unhealthy').checked;
+  const matches = (current?.cluster.topics ?? [])
+    .filter((topic) => !topic.internal || getElement('show-internal').checked || onlyUnhealthy)
+    .flatMap((topic) => topic.partitions.map((partition) => ({name: `${topic.name}-${partition.index}`, partition})))
+    .filter(({name, partition}) => name.toLowerCase().includes(filterText) && !(onlyUnhealthy && partition.health === 'HEALTHY'));
+  const lastPageIndex = Math.max(0, Math.ceil(matches.length / PAGE_SIZE) - 1);
+  pageIndex = Math.min(pageIndex, lastPageIndex);
+  const startIndex = pageIndex * PAGE_SIZE;
+  const rows = matches.slice(startIndex, startIndex + PAGE_SIZE).map(createPartitionRow);
+  getElement('partitions').replaceChildren(...rows);
+  getElement('page-range').textContent = rows.length === 0 ? 'No partitions to show'
+    : `${formatCount(startIndex + 1)} to ${formatCount(startIndex + rows.length)} of ${formatCount(matches.length)}`;
+  getElement('previous-page').disabled = pageIndex === 0;
+  getElement('next-page').disabled = pageIndex === lastPageIndex;
+}
+
+async function fetchStatus() {
+  // A URL with credentials cannot be the base of a fetch.
+  const url = new URL('status.json', location.origin + location.pathname);
+  const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+  if (!response.ok) {
+    throw new Error(`HTTP ${response.status}`);
+  }
+  const status = await response.json();
+  if (status.timeMs !== current?.timeMs) {
+    [previous, current] = [current, status];
+  }
+}
+
+async function refreshPage() {
+  try {
+    if (!document.hidden || !current) {
+      await fetchStatus();
+      renderSummary();
+      // Rebuilding a table would discard the text that the user has selected in order to copy it.
+      if (!getSelection().anchorNode?.parentElement?.closest('table') || getSelection().isCollapsed) {
+        getElement('brokers').replaceChildren(...current.cluster.brokers.map(createBrokerRow));
+        renderPartitions();
+      }
+      getElement('error').hidden = true;
+    }
+  } catch (error) {
+    getElement('health').textContent = 'Unknown';
+    getElement('health').className = 'badge warning';
+    getElement('error').textContent = `This broker does not answer (${error.message}), so the page is out of date. `
+      + 'Every other broker serves the same page.';
+    getElement('error').hidden = false;
+  }
+  document.body.classList.toggle('stale', !getElement('error').hidden);
+  setTimeout(refreshPage, POLL_INTERVAL_MS);
+}
+
+function showPage(index) {
+  pageIndex = index;
+  renderPartitions();
+}
+
+for (const id of ['filter', 'only-unhealthy', 'show-internal']) {
+  getElement(id).addEventListener('input', () => showPage(0));
+}
+getElement('previous-page').addEventListener('click', () => showPage(pageIndex - 1));
+getElement('next-page').addEventListener('click', () => showPage(pageIndex + 1));
+refreshPage();

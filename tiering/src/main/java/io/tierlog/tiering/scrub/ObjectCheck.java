@@ -1,0 +1,159 @@
+package io.tierlog.tiering.scrub;
+
+import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.storage.format.Decoder;
+import io.tierlog.tiering.format.ObjectReader;
+import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.tiering.resource.Futures;
+import io.tierlog.tiering.resource.RemoteChain;
+import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.resource.StoreHealth;
+import io.tierlog.tiering.upload.ObjectRepair;
+import io.tierlog.tiering.verify.SegmentCheck;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks and repairs the objects of one replica, at the rate of one pacer. Owned by the shard's event loop, on which its
+ * futures complete. Its reads bypass the chunk cache, and report damage to {@link StoreHealth} like those of a consumer.
+ */
+final class ObjectCheck {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ObjectCheck.class);
+
+    /** One response proves no damage. */
+    private static final int MAX_READ_ATTEMPTS = 3;
+
+    /** Where a pass continues; {@code deferredCommitTimeMs} is that of an object which was too new to be checked. */
+    record Progress(long nextOffset, OptionalLong deferredCommitTimeMs) {
+        Progress(long nextOffset) {
+            this(nextOffset, OptionalLong.empty());
+        }
+    }
+
+    private final Scrubber scrubber;
+    private final ReplicaContext replica;
+    private final ReadPacer pacer;
+
+    ObjectCheck(Scrubber scrubber, ReplicaContext replica, ReadPacer pacer) {
+        this.scrubber = scrubber;
+        this.replica = replica;
+        this.pacer = pacer;
+    }
+
+    /**
+     * Checks the first object that ends above {@code offset}, unless it was committed after {@code maxCommitTimeMs}. The
+     * future fails only if the store is unavailable, so that the caller repeats the check.
+     */
+    CompletableFuture<Progress> checkObject(long offset, long maxCommitTimeMs) {
+        RemoteChain chain = replica.getChain();
+        PageReference page = chain.findPage(offset);
+        long limitOffset = page == null ? chain.remoteLog().endOffset() : page.endOffset();
+        return retryRead(limitOffset, () -> scrubber.coldReads.findEntry(chain, offset))
+                .thenCompose(entry -> {
+                    if (entry.isEmpty()) {
+                        return CompletableFuture.completedFuture(new Progress(limitOffset));
+                    }
+                    return entry.get().commitTimeMs() > maxCommitTimeMs
+                            ? CompletableFuture.completedFuture(new Progress(
+                                    offset, OptionalLong.of(entry.get().commitTimeMs())))
+                            : checkEntry(chain.formatSegmentKey(entry.get()), entry.get());
+                })
+                .exceptionallyCompose(error -> skipUnlessTransient(error, limitOffset));
+    }
+
+    private CompletableFuture<Progress> checkEntry(String key, RemoteSegment entry) {
+        return verifyObject(key, entry)
+                .exceptionallyCompose(error -> StoreHealth.indicatesDamage(error) && isRetained(entry.endOffset())
+                        ? repairObject(key, entry, Futures.unwrapCause(error))
+                        : CompletableFuture.failedFuture(error))
+                .thenApply(_ -> new Progress(entry.endOffset()))
+                .exceptionallyCompose(error -> skipUnlessTransient(error, entry.endOffset()));
+    }
+
+    private CompletableFuture<Void> verifyObject(String key, RemoteSegment entry) {
+        ObjectReader reader = new PacedReader(entry.endOffset());
+        return SegmentFooter.readCommittedFooter(reader, key, entry)
+                .thenCompose(footer -> SegmentCheck.checkContents(reader, scrubber.context.codec(), footer))
+                .thenRun(scrubber.checkedObjectCount::increment);
+    }
+
+    private CompletableFuture<Void> repairObject(String key, RemoteSegment entry, Throwable damage) {
+        return ObjectRepair.repairObject(scrubber.uploadResources, replica, entry, new PacedReader(entry.endOffset()))
+                .thenCompose(_ -> verifyObject(key, entry))
+                .whenComplete((_, error) -> {
+                    if (error == null) {
+                        scrubber.repairedObjectCount.increment();
+                        LOGGER.warn(
+                                "Repaired key={} from the local segment. The damage was: {}", key, damage.getMessage());
+                    } else {
+                        LOGGER.error(
+                                "key={} with the offsets [{}, {}) of topic={} is damaged ({}) and was not repaired: {}",
+                                key,
+                                entry.startOffset(),
+                                entry.endOffset(),
+                                replica.getTopic().name(),
+                                damage.getMessage(),
+                                Futures.unwrapCause(error).getMessage());
+                    }
+                });
+    }
+
+    /** A failure that a repetition would not end must not hold up the rest of a pass. */
+    private CompletableFuture<Progress> skipUnlessTransient(Throwable error, long nextOffset) {
+        boolean isTransient = Futures.unwrapCause(error) instanceof ObjectStoreException failure
+                && switch (failure.getReason()) {
+                    case THROTTLED, TIMED_OUT, UNAVAILABLE -> true;
+                    case NOT_FOUND, OBJECT_TOO_SHORT, ACCESS_DENIED, BUCKET_NOT_FOUND -> false;
+                };
+        return isTransient
+                ? CompletableFuture.failedFuture(error)
+                : CompletableFuture.completedFuture(new Progress(nextOffset));
+    }
+
+    private boolean isRetained(long endOffset) {
+        return !replica.isClosed() && endOffset > replica.getRemoteLog().logStartOffset();
+    }
+
+    /** Repeats a read that suggests damage, unless retention has meanwhile passed {@code endOffset}. */
+    private <T> CompletableFuture<T> retryRead(long endOffset, Supplier<CompletableFuture<T>> read) {
+        AtomicInteger attemptCount = new AtomicInteger();
+        return Futures.retryOperation(
+                replica.getEventLoop(),
+                scrubber.context.createBackoff(),
+                read,
+                error -> StoreHealth.indicatesDamage(error)
+                        && isRetained(endOffset)
+                        && attemptCount.incrementAndGet() < MAX_READ_ATTEMPTS);
+    }
+
+    private final class PacedReader implements ObjectReader {
+        private final ObjectReader delegate = scrubber.coldReads.createObjectReader(Scrubber.CLIENT_KEY);
+        private final long endOffset;
+
+        PacedReader(long endOffset) {
+            this.endOffset = endOffset;
+        }
+
+        @Override
+        public <T> CompletableFuture<T> readRange(String key, long position, int length, Decoder<T> decoder) {
+            return startRead(length, () -> delegate.readRange(key, position, length, decoder));
+        }
+
+        @Override
+        public <T> CompletableFuture<T> readObject(String key, Decoder<T> decoder) {
+            return startRead(0, () -> delegate.readObject(key, decoder));
+        }
+
+        /** A small read counts as a whole chunk, which bounds the rate of requests too. */
+        private <T> CompletableFuture<T> startRead(int length, Supplier<CompletableFuture<T>> read) {
+            int chargedBytes = Math.max(length, scrubber.context.config().chunkBytes());
+            return retryRead(endOffset, () -> pacer.startRead(replica.getEventLoop(), chargedBytes, read));
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package io.tierlog.tiering.scrub;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.SegmentReader;
+import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.tiering.format.ObjectKeys;
+import io.tierlog.tiering.resource.ReplicaContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects what to check next in one replica. Every replica checks its local segments; the leader also checks the objects.
+ * Owned by the shard's event loop. Its methods are {@link ScrubLoop.Check}s. The positions are not durable, so a pass
+ * over the objects starts at a random offset: restarts then still spread the checks over the whole history.
+ */
+public final class ReplicaScrubber {
+    private final Scrubber scrubber;
+    private final ReplicaContext replica;
+    private final ObjectCheck newObjectCheck;
+    private final ObjectCheck oldObjectCheck;
+    private final Deque<OffsetRange> uncheckedRemoteRanges = new ArrayDeque<>();
+    private final Map<String, Long> recheckNanosByKey = new HashMap<>();
+    private long nextNewOffset;
+    private long nextNewCheckTimeMs;
+    private long nextRemotePassNanos;
+    private long nextLocalPassNanos;
+    private long nextLocalOffset;
+    private long localPassEndOffset;
+
+    public ReplicaScrubber(Scrubber scrubber, ReplicaContext replica) {
+        this.scrubber = scrubber;
+        this.replica = replica;
+        this.newObjectCheck = new ObjectCheck(scrubber, replica, scrubber.newObjectPacer);
+        this.oldObjectCheck = new ObjectCheck(scrubber, replica, scrubber.oldObjectPacer);
+        this.nextRemotePassNanos = computeDeadlineNanos(scrubber.config.getCheckDelay());
+        this.nextLocalPassNanos = nextRemotePassNanos;
+    }
+
+    /** Checks an object that any reader has found damaged. That repairs it, withdraws the report, or keeps it current. */
+    @Nullable
+    CompletableFuture<?> recheckDamage() {
+        List<String> damagedKeys = scrubber.context.health().getDamagedObjects();
+        recheckNanosByKey.keySet().retainAll(damagedKeys);
+        for (String key : damagedKeys) {
+            ObjectKeys.ParsedKey parsedKey = ObjectKeys.parseKey(key);
+            Long recheckNanos = recheckNanosByKey.get(key);
+            if (parsedKey != null
+                    && parsedKey.partitionId().equals(replica.getPartitionId())
+                    && (recheckNanos == null || hasPassed(recheckNanos))) {
+                recheckNanosByKey.put(key, computeDeadlineNanos(scrubber.config.getCheckDelay()));
+                long offset = Math.max(
+                        parsedKey.upload().startOffset(), replica.getRemoteLog().logStartOffset());
+                return newObjectCheck.checkObject(offset, Long.MAX_VALUE);
+            }
+        }
+        return null;
+    }
+
+    /** Checks each object that still has a local copy once, oldest first. Eviction does not wait for it. */
+    @Nullable
+    CompletableFuture<?> checkNewObject() {
+        RemoteLog remoteLog = replica.getRemoteLog();
+        long offset = Math.max(nextNewOffset, Math.max(replica.getLog().getStartOffset(), remoteLog.logStartOffset()));
+        long clusterTimeMs = replica.getImage().clusterTimeMs();
+        if (!replica.isMarkerCommitted() || offset >= remoteLog.endOffset() || clusterTimeMs < nextNewCheckTimeMs) {
+            return null;
+        }
+        long delayMs = scrubber.config.getCheckDelay().toMillis();
+        return newObjectCheck.checkObject(offset, clusterTimeMs - delayMs).thenAccept(progress -> {
+            nextNewOffset = progress.nextOffset();
+            nextNewCheckTimeMs = progress.deferredCommitTimeMs().orElse(-delayMs) + delayMs;
+        });
+    }
+
+    @Nullable
+    CompletableFuture<?> checkOldObject() {
+        if (!replica.isMarkerCommitted()) {
+            return null;
+        }
+        if (uncheckedRemoteRanges.isEmpty() && hasPassed(nextRemotePassNanos)) {
+            startRemotePass();
+        }
+        OffsetRange range = uncheckedRemoteRanges.peekFirst();
+        if (range == null) {
+            return null;
+        }
+        long offset = Math.max(range.startOffset(), replica.getRemoteLog().logStartOffset());
+        return oldObjectCheck.checkObject(offset, Long.MAX_VALUE).thenAccept(progress -> {
+            uncheckedRemoteRanges.removeFirst();
+            if (progress.nextOffset() > offset && progress.nextOffset() < range.endOffset()) {
+                uncheckedRemoteRanges.addFirst(new OffsetRange(progress.nextOffset(), range.endOffset()));
+            }
+        });
+    }
+
+    /** Reads one closed segment. The reader reports damage to the log, whose listener has the file repaired or evicted. */
+    @Nullable
+    CompletableFuture<?> checkLocalSegment() {
+        ReplicaLog log = replica.getLog();
+        if (nextLocalOffset >= localPassEndOffset && hasPassed(nextLocalPassNanos)) {
+            nextLocalPassNanos = computeDeadlineNanos(scrubber.config.getLocalInterval());
+            nextLocalOffset = 0;
+            localPassEndOffset = log.getHighWatermark();
+        }
+        nextLocalOffset = Math.max(nextLocalOffset, log.getStartOffset());
+        LocalSegment segment = nextLocalOffset < localPassEndOffset ? log.findSegment(nextLocalOffset) : null;
+        if (segment == null || !segment.isClosed()) {
+            localPassEndOffset = 0;
+            return null;
+        }
+        OffsetRange offsets = new OffsetRange(segment.getStartOffset(), segment.getEndOffset());
+        int readBytes =
+                (int) Math.min(segment.getSizeBytes(), scrubber.context.config().maxRangeBytes());
+        nextLocalOffset = offsets.endOffset();
+        return log.openSegment(segment, offsets.endOffset())
+                .thenCompose(reader -> readLocalBatches(reader, offsets, readBytes))
+                // The segment is damaged, or has been deleted or truncated meanwhile.
+                .exceptionally(_ -> null);
+    }
+
+    private CompletableFuture<Void> readLocalBatches(SegmentReader reader, OffsetRange offsets, int maxBytes) {
+        Callable<Long> read = () -> {
+            ByteBuf batches = reader.readBatches(offsets.startOffset(), offsets.endOffset(), maxBytes);
+            long endOffset = offsets.startOffset();
+            for (int index = batches.readerIndex();
+                    index < batches.writerIndex();
+                    index += RecordBatches.getSizeBytes(batches, index)) {
+                endOffset = RecordBatches.getEndOffset(batches, index);
+            }
+            batches.release();
+            return endOffset;
+        };
+        return scrubber.localPacer
+                .startRead(
+                        replica.getEventLoop(),
+                        maxBytes,
+                        () -> scrubber.coldReads.runLocalTask(Scrubber.CLIENT_KEY, read))
+                .thenCompose(nextOffset -> nextOffset < offsets.endOffset()
+                        ? readLocalBatches(reader, new OffsetRange(nextOffset, offsets.endOffset()), maxBytes)
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private void startRemotePass() {
+        RemoteLog remoteLog = replica.getRemoteLog();
+        if (remoteLog.logStartOffset() < remoteLog.endOffset()) {
+            nextRemotePassNanos = computeDeadlineNanos(scrubber.config.interval());
+            long firstOffset =
+                    scrubber.context.environment().random().nextLong(remoteLog.logStartOffset(), remoteLog.endOffset());
+            uncheckedRemoteRanges.add(new OffsetRange(firstOffset, remoteLog.endOffset()));
+            if (remoteLog.logStartOffset() < firstOffset) {
+                uncheckedRemoteRanges.add(new OffsetRange(remoteLog.logStartOffset(), firstOffset));
+            }
+        } else {
+            nextRemotePassNanos = computeDeadlineNanos(scrubber.config.getLocalInterval());
+        }
+    }
+
+    private long computeDeadlineNanos(Duration delay) {
+        return scrubber.context.getMonotonicNanos() + delay.toNanos();
+    }
+
+    private boolean hasPassed(long deadlineNanos) {
+        return scrubber.context.getMonotonicNanos() - deadlineNanos >= 0;
+    }
+}

@@ -1,0 +1,65 @@
+package io.tierlog.tiering.scrub;
+
+import io.tierlog.common.io.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one kind of check on one shard: one segment at a time, for each replica in turn. Owned by the shard's event loop. */
+final class ScrubLoop {
+    /** Starts the next check of a replica, or returns null if none is due. A failure means that the store is unavailable. */
+    interface Check {
+        @Nullable
+        CompletableFuture<?> startCheck(ReplicaScrubber replica);
+    }
+
+    private final EventLoop loop;
+    private final ScrubConfig config;
+    private final Collection<? extends ScrubbedReplica> replicas;
+    private final BooleanSupplier isSuspended;
+    private final Check check;
+    private final Queue<ScrubbedReplica> remainingReplicas = new ArrayDeque<>();
+    private boolean roundHadWork;
+
+    ScrubLoop(
+            EventLoop loop,
+            ScrubConfig config,
+            Collection<? extends ScrubbedReplica> replicas,
+            BooleanSupplier isSuspended,
+            Check check) {
+        this.loop = loop;
+        this.config = config;
+        this.replicas = replicas;
+        this.isSuspended = isSuspended;
+        this.check = check;
+    }
+
+    void scheduleRound() {
+        loop.schedule(roundHadWork ? Duration.ZERO : config.getPollInterval(), () -> {
+            roundHadWork = false;
+            remainingReplicas.addAll(replicas);
+            startNextCheck();
+        });
+    }
+
+    private void startNextCheck() {
+        while (!remainingReplicas.isEmpty()) {
+            ScrubbedReplica replica = remainingReplicas.remove();
+            CompletableFuture<?> result =
+                    replica.isClosed() || isSuspended.getAsBoolean() ? null : check.startCheck(replica.getScrubber());
+            if (result != null) {
+                roundHadWork = true;
+                loop.handleCompletion(
+                        result,
+                        _ -> startNextCheck(),
+                        _ -> loop.schedule(config.getPollInterval(), this::startNextCheck));
+                return;
+            }
+        }
+        scheduleRound();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.scrub;
+
+import org.jspecify.annotations.NullMarked;

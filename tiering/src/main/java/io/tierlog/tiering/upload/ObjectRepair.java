@@ -1,0 +1,95 @@
+package io.tierlog.tiering.upload;
+
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.tiering.format.BlockCodec;
+import io.tierlog.tiering.format.ObjectReader;
+import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.tiering.resource.RemoteChain;
+import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.resource.StoreHealth;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites a damaged segment object under its own key, from the local segment. The write that makes it visible is sent
+ * only if the new bytes equal the committed ones, so concurrent readers, cached footers and late writes stay correct.
+ */
+public final class ObjectRepair {
+    private static final Duration TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
+
+    private ObjectRepair() {}
+
+    /** Called and completed on the replica's event loop, as are the calls of {@code reader}. */
+    public static CompletableFuture<?> repairObject(
+            UploadResources resources, ReplicaContext replica, RemoteSegment entry, ObjectReader reader) {
+        if (findLocalCopy(replica, entry) == null) {
+            return createMissingCopyFailure();
+        }
+        ObjectUpload upload = new ObjectUpload(resources.context, replica, entry.toUpload());
+        RepairInputs cachedInputs = resources.repairInputs.findInputs(entry.segmentId());
+        CompletableFuture<RepairInputs> loadedInputs = cachedInputs != null
+                ? CompletableFuture.completedFuture(cachedInputs)
+                : readInputs(resources.context.codec(), reader, upload.getKey(), entry);
+        return loadedInputs.thenCompose(inputs -> {
+            LocalSegment segment = findLocalCopy(replica, entry);
+            if (segment == null) {
+                return createMissingCopyFailure();
+            }
+            CompletableFuture<RemoteSegment> transfer =
+                    SegmentTransfer.transferSegment(resources, replica, upload, segment, inputs);
+            watchTransfer(replica, entry, upload, transfer, TIMEOUT);
+            return transfer;
+        });
+    }
+
+    private static CompletableFuture<RemoteSegment> createMissingCopyFailure() {
+        return CompletableFuture.failedFuture(new IOException("this broker has no intact local copy"));
+    }
+
+    private static @Nullable LocalSegment findLocalCopy(ReplicaContext replica, RemoteSegment entry) {
+        LocalSegment segment = isRetained(replica, entry) ? replica.getLog().findSegment(entry.startOffset()) : null;
+        return segment != null
+                        && segment.isClosed()
+                        && !segment.isDamaged()
+                        && RemoteChain.isSameSegment(segment, entry)
+                ? segment
+                : null;
+    }
+
+    private static boolean isRetained(ReplicaContext replica, RemoteSegment entry) {
+        return !replica.isClosed() && entry.endOffset() > replica.getRemoteLog().logStartOffset();
+    }
+
+    private static CompletableFuture<RepairInputs> readInputs(
+            BlockCodec codec, ObjectReader reader, String key, RemoteSegment entry) {
+        return SegmentFooter.readCommittedFooter(reader, key, entry)
+                .thenCompose(footer -> footer.readProducerSnapshot(reader, codec)
+                        .thenApply(snapshot -> new RepairInputs(snapshot, footer.computeDigest())))
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        StoreHealth.indicatesDamage(error)
+                                ? new IOException(
+                                        "its footer or producer state is lost, and this process did not upload it recently; the local copy is kept while the disk has room")
+                                : error));
+    }
+
+    /** Ends the retries once the object has expired: a later write would bring back a key that has been deleted. */
+    private static void watchTransfer(
+            ReplicaContext replica,
+            RemoteSegment entry,
+            ObjectUpload upload,
+            CompletableFuture<?> transfer,
+            Duration remainingTime) {
+        if (!isRetained(replica, entry) || !remainingTime.isPositive()) {
+            upload.cancelUpload();
+        } else if (!transfer.isDone()) {
+            replica.getEventLoop()
+                    .schedule(
+                            WATCH_INTERVAL,
+                            () -> watchTransfer(replica, entry, upload, transfer, remainingTime.minus(WATCH_INTERVAL)));
+        }
+    }
+}
