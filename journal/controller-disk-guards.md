@@ -32,6 +32,9 @@ leader, 750 and 820 ms after SIGSTOP, and 280 and 300 ms after SIGTERM.
 - Ratis never lowers a follower's match index within a term, so an old copy with a divergent tail would not catch up. When a
   follower asks for an index that it has acknowledged, the transport makes the leader step down.
 - A torn or damaged log is cut at the damage, which makes it an old copy. If Ratis cannot open it, the member rejoins as empty.
+- Ratis acknowledges a snapshot from the leader without syncing it. After a real power loss, a member that had been rebuilt 100 s
+  earlier found a file of 0 bytes and had to rejoin as empty. The state machine now syncs the received files in `pause`, which
+  Ratis calls before they replace the old snapshot and the log.
 - A restore formats one member with the snapshot, and the others join. Formatting three would need three identical copies.
 - Removing a running leader showed two wrong assumptions. Ratis closed the member without calling `notifyServerShutdown`, and
   `submitClientRequestAsync` then blocked the controller's event loop. The closing of the state machine now stops the node, and

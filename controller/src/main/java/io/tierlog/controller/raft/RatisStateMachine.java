@@ -1,10 +1,12 @@
 package io.tierlog.controller.raft;
 
 import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.DiskFile;
 import io.tierlog.controller.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Objects;
@@ -24,6 +26,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link ConsensusLog.StateMachine} to Ratis, and keeps its snapshots in files. */
 final class RatisStateMachine extends BaseStateMachine {
@@ -39,6 +42,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final Path initialSnapshotPath;
     private final Runnable roleChangeListener;
     private final Consumer<Throwable> failureHandler;
+    private volatile @Nullable Path receiveDirectory;
 
     RatisStateMachine(
             ConsensusLog.StateMachine delegate,
@@ -57,6 +61,7 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
+        receiveDirectory = raftStorage.getStorageDir().getTmpDir().toPath();
         if (disk.exists(initialSnapshotPath)) {
             if (storage.getLatestSnapshot() == null) {
                 writeSnapshot(INITIAL_SNAPSHOT_POSITION, disk.readFile(initialSnapshotPath));
@@ -66,8 +71,10 @@ final class RatisStateMachine extends BaseStateMachine {
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 
+    /** Ratis calls this after the last chunk of the leader's snapshot, before that replaces the snapshots and the log. */
     @Override
     public void pause() {
+        syncReceivedSnapshots();
         if (getLifeCycleState() == LifeCycle.State.RUNNING) {
             getLifeCycle().transition(LifeCycle.State.PAUSING);
             getLifeCycle().transition(LifeCycle.State.PAUSED);
@@ -132,6 +139,25 @@ final class RatisStateMachine extends BaseStateMachine {
     public void close() {
         failureHandler.accept(new IllegalStateException(
                 "This controller has left the quorum: it was removed, or its metadata log failed"));
+    }
+
+    /** Ratis acknowledges a received snapshot without a sync. It keeps each in a subdirectory of its own. */
+    private void syncReceivedSnapshots() {
+        Path parent = Objects.requireNonNull(receiveDirectory);
+        try {
+            for (String directoryName : disk.listDirectory(parent)) {
+                Path directory = parent.resolve(directoryName);
+                for (String fileName : disk.listDirectory(directory)) {
+                    try (DiskFile file = disk.openFile(directory.resolve(fileName), Disk.Mode.WRITE)) {
+                        file.sync();
+                    }
+                }
+                disk.syncDirectory(directory);
+            }
+        } catch (IOException e) {
+            failureHandler.accept(e);
+            throw new UncheckedIOException("Cannot sync the received snapshot in " + parent, e);
+        }
     }
 
     private void writeSnapshot(TermIndex position, byte[] snapshot) throws IOException {

@@ -16,12 +16,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,25 @@ class RatisConsensusLogTest {
         startNodes();
         appendEntries(1);
         waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void syncsSnapshotFromLeaderBeforeItReplacesTheLog() throws Exception {
+        startQuorum();
+        RaftTestNode laggingNode = findFollower();
+        laggingNode.stop();
+        appendEntries(150);
+        try (RecordingStream syncEvents = new RecordingStream()) {
+            Set<String> syncedPaths = ConcurrentHashMap.newKeySet();
+            syncEvents.enable("jdk.FileForce").withoutThreshold();
+            syncEvents.onEvent(event -> syncedPaths.add(event.getString("path")));
+            syncEvents.startAsync();
+            laggingNode.start();
+            waitUntilAllNodesAgree();
+            syncEvents.stop();
+            // Ratis receives a snapshot under tmp, and moves it only afterwards.
+            assertThat(syncedPaths).anyMatch(path -> path.matches(".*/tmp/snapshot-[^/]+/snapshot\\.\\d+_\\d+"));
+        }
     }
 
     @Test
