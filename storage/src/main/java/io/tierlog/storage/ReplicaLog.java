@@ -60,7 +60,8 @@ public interface ReplicaLog {
      * Checks a validated batch against its producer's state.
      *
      * @return the original of a retried batch, or null if the batch is new or has no producer id
-     * @throws RequestException for a stale producer epoch, a sequence gap or an unknown producer
+     * @throws RequestException for a stale producer epoch, a sequence gap, an unknown producer, or the retry of a
+     *     committed batch whose offset is no longer known
      */
     @Nullable
     AppendedBatch checkSequence(ByteBuf batch);

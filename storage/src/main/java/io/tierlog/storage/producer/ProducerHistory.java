@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The recent batches of one producer in one partition, oldest first, in a primitive array. */
 final class ProducerHistory {
-    /** The number of batches that a client may have in flight, and so may retry. */
+    /** The number of batches that a client may have in flight on one connection. Their retries get the original offset. */
     static final int RETRY_WINDOW = 5;
 
     private static final int BASE_OFFSET = 0;
@@ -79,18 +79,32 @@ final class ProducerHistory {
         return ((int) (packed >>> 32) + (int) packed + 1) & Integer.MAX_VALUE;
     }
 
-    /** Returns the batch in the retry window that has the epoch and the sequence range of {@code batch}, or null. */
+    /** Returns the retained batch that has the epoch and the sequence range of {@code batch}, or null. */
     @Nullable
     AppendedBatch findOriginal(ByteBuf batch, int batchIndex) {
         long packed = packSequence(batch, batchIndex);
         short epoch = RecordBatches.getProducerEpoch(batch, batchIndex);
-        for (int index = batchCount - 1; index >= Math.max(0, batchCount - RETRY_WINDOW); index--) {
+        for (int index = batchCount - 1; index >= 0; index--) {
             if (getField(index, SEQUENCE_AND_DELTA) == packed && getField(index, EPOCH) == epoch) {
                 long baseOffset = getField(index, BASE_OFFSET);
                 return new AppendedBatch(baseOffset, baseOffset + (int) packed + 1, getField(index, MAX_TIMESTAMP));
             }
         }
         return null;
+    }
+
+    /**
+     * Returns whether {@code batch} lies wholly before the retained batches, in their epoch. It is then committed: an
+     * epoch's sequences have no gap, and only committed batches are dropped.
+     */
+    boolean isDroppedBatch(ByteBuf batch, int batchIndex) {
+        int firstSequence = (int) (getField(0, SEQUENCE_AND_DELTA) >>> 32);
+        int distance = (firstSequence - RecordBatches.getBaseSequence(batch, batchIndex)) & Integer.MAX_VALUE;
+        // Sequences wrap, so one that is ahead also has a distance, but a larger one than this.
+        long maxDistance = Math.min(getFirstOffset(), Integer.MAX_VALUE / 2);
+        return getField(0, EPOCH) == RecordBatches.getProducerEpoch(batch, batchIndex)
+                && distance > RecordBatches.getLastOffsetDelta(batch, batchIndex)
+                && distance <= maxDistance;
     }
 
     /** Removes the batches from {@code endOffset} on, and returns whether none is left. */

@@ -48,7 +48,7 @@ public final class ProducerTable {
 
     /**
      * Encodes the retained batches below {@code offset}. That omits only batches that five committed batches of the same
-     * producer follow, which no client can retry; appending the log from {@code offset} on gives the current state.
+     * producer follow, whose retries get no offset; appending the log from {@code offset} on gives the current state.
      */
     public byte[] encodeSnapshot(long offset, long highWatermark) {
         ByteBuf output = Unpooled.buffer();
@@ -91,6 +91,14 @@ public final class ProducerTable {
         AppendedBatch original = history == null ? null : history.findOriginal(batch, index);
         if (original != null) {
             return original;
+        }
+        if (history != null && history.isDroppedBatch(batch, index)) {
+            // A client sends later batches to a new leader while this one still waits on the old leader's connection.
+            // It takes this error as a success without an offset, but would retry OUT_OF_ORDER_SEQUENCE_NUMBER forever.
+            throw new RequestException(
+                    Errors.DUPLICATE_SEQUENCE_NUMBER,
+                    "producerId=%d with producerEpoch=%d sent sequence=%d again; it is committed, and the next is %d"
+                            .formatted(producerId, epoch, sequence, expectedSequence));
         }
         boolean mayHaveExpired = history == null && producerId <= highestExpiredId;
         throw new RequestException(

@@ -2,6 +2,7 @@ package io.tierlog.storage.producer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
@@ -39,7 +40,22 @@ class ProducerTableTest {
             highWatermark = endOffset;
         }
         assertThat(checkSequence(7, 0, 15, 1)).isEqualTo(new AppendedBatch(15, 16, 0));
-        assertRefused(7, 0, 14, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertRefused(7, 0, 21, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @Test
+    void reportsRetryOfDroppedBatchAsDuplicateOnlyIfItIsCommitted() throws IOException {
+        for (int sequence = 0; sequence < 40; sequence++) {
+            appendBatch(7, 0, sequence, 1);
+        }
+        assertThat(checkSequence(7, 0, 0, 1)).isEqualTo(new AppendedBatch(0, 1, 0));
+        table = ProducerTable.decodeSnapshot(table.encodeSnapshot(endOffset, 20));
+        assertRefused(7, 0, 0, Errors.DUPLICATE_SEQUENCE_NUMBER);
+        assertRefused(7, 0, 14, Errors.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(checkSequence(7, 0, 20, 1)).isEqualTo(new AppendedBatch(20, 21, 0));
+        assertThatThrownBy(() -> checkSequence(7, 0, 14, 30)).hasMessageContaining("expected 40");
+        assertRefused(7, 0, Integer.MAX_VALUE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertRefused(7, 1, 14, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     @Test
