@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -35,7 +36,8 @@ class RandomFaultHistoryTest {
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
                 seed);
         try (HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
-            new RandomFaults(cluster, seed).injectFaults(Integer.getInteger("history.rounds", 1));
+            new RandomFaults(cluster, new TopicPartition("history-evicted", 0), seed)
+                    .injectFaults(Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
             recorder.finishRecording();
         }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,7 @@ final class RandomFaults {
 
     private enum FaultKind {
         KILL_BROKER,
+        KILL_LEADER_AHEAD_OF_FOLLOWERS,
         KILL_TWO_BROKERS,
         KILL_BROKER_AND_CONTROLLER,
         KILL_ALL_NODES,
@@ -39,9 +41,11 @@ final class RandomFaults {
     }
 
     private final TestCluster cluster;
+    private final TopicPartition busiestPartition;
     private final Random random;
 
-    RandomFaults(TestCluster cluster, long seed) {
+    RandomFaults(TestCluster cluster, TopicPartition busiestPartition, long seed) {
+        this.busiestPartition = busiestPartition;
         this.cluster = cluster;
         random = new Random(seed);
     }
@@ -69,6 +73,18 @@ final class RandomFaults {
         NodeName controller = controllers.getFirst();
         switch (kind) {
             case KILL_BROKER -> killAndRestart(broker);
+            case KILL_LEADER_AHEAD_OF_FOLLOWERS -> {
+                // On loopback, followers otherwise have nearly every record of a killed leader.
+                waitForRecovery();
+                NodeName leader = cluster.getClients().findLeader(busiestPartition);
+                NodeName[] followers =
+                        brokers.stream().filter(node -> !node.equals(leader)).toArray(NodeName[]::new);
+                cluster.pauseNodes(followers);
+                Thread.sleep(300);
+                cluster.killNodes(leader);
+                cluster.resumeNodes(followers);
+                cluster.startNodes(leader);
+            }
             case KILL_TWO_BROKERS -> killAndRestart(broker, brokers.get(1));
             case KILL_BROKER_AND_CONTROLLER -> killAndRestart(broker, controller);
             case KILL_ALL_NODES ->

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Builds each partition's one log from all acknowledgements and reads, and reports whatever does not fit into it. */
 final class RecordCheck {
@@ -34,7 +35,7 @@ final class RecordCheck {
             finalReadOffsets.add(new BitSet());
         }
         for (Send send : index.sends) {
-            if (send != null && index.isDurable(send)) {
+            if (send != null && index.isDurable(send) && send.offset() != Event.NONE) {
                 addRecord(send, send.offset(), send.endNanos(), send.client());
             }
         }
@@ -87,9 +88,35 @@ final class RecordCheck {
         for (Send send : index.sends) {
             if (send != null) {
                 String outcome = send.failure() == null ? "acknowledged" : "failed";
+                if (send.failure() == null && send.offset() == Event.NONE) {
+                    outcome = "acknowledged without an offset";
+                    checkPresence(send);
+                }
                 String presence = offsetsByRecordId[send.recordId()] == Event.NONE ? "never seen" : "in the log";
                 report.addCount("sends of " + index.roles.get(send.client()) + ": " + outcome + ", " + presence, 1);
             }
+        }
+    }
+
+    /** A record without an offset was committed at its acknowledgement, and a reader must have found it there. */
+    private void checkPresence(Send send) {
+        PartitionHistory partition = index.partitions.get(send.partition());
+        long offset = offsetsByRecordId[send.recordId()];
+        long endOffset = partition
+                .findAnswerAfter(Event.QueryKind.LATEST, send.endNanos())
+                .orElse(Long.MAX_VALUE);
+        // If no reader found it, it can only be at an offset that was deleted before anyone read it.
+        boolean present = offset == Event.NONE
+                ? LongStream.range(
+                                partition.committedEnd.getValueBefore(send.startNanos()),
+                                Math.min(endOffset, partition.logStart.getFinalValue()))
+                        .anyMatch(candidate -> partition.findRecord(candidate) == null)
+                : offset < endOffset;
+        if (!present) {
+            report.addViolation(
+                    ViolationKind.LOST_RECORD,
+                    send.endNanos(),
+                    "%s: %s was not below the next latest offset=%d".formatted(partition.partition, send, endOffset));
         }
     }
 
@@ -104,8 +131,8 @@ final class RecordCheck {
                             .formatted(partition.partition, client, offset, index.sends.size()));
             return false;
         }
-        long knownOffset = send.failure() == null ? send.offset() : offsetsByRecordId[send.recordId()];
-        if (knownOffset != offset && (send.failure() == null || knownOffset != Event.NONE)) {
+        long knownOffset = send.offset() != Event.NONE ? send.offset() : offsetsByRecordId[send.recordId()];
+        if (knownOffset != offset && knownOffset != Event.NONE) {
             report.addViolation(
                     ViolationKind.MOVED_RECORD,
                     timeNanos,

@@ -68,7 +68,10 @@ public sealed interface Event {
     /** The last event of a complete history. */
     record HistoryEnd() implements Event {}
 
-    /** Record identifiers are dense, and increase in each producer's send order. */
+    /**
+     * Record identifiers are dense, and increase in each producer's send order. A success has no offset if the broker
+     * answered a late retry with DUPLICATE_SEQUENCE_NUMBER.
+     */
     record Send(
             String client,
             int partition,

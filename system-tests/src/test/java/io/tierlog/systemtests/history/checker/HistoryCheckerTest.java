@@ -103,6 +103,13 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void requiresRecordThatIsAcknowledgedWithoutOffset() throws IOException {
+        addSend(IDEMPOTENT, NONE);
+        assertThat(finishHistory(0, 0, 1, 2, 3).getViolationKinds()).isEmpty();
+        assertViolations(LOST_RECORD);
+    }
+
+    @Test
     void detectsUnacknowledgedRecordThatVanishesAfterRead() throws IOException {
         addFailedSend(TIMEOUT);
         addRead(READER, 3, 3);

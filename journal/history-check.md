@@ -1,0 +1,87 @@
+# An independent history check
+
+## Problem
+
+The simulator and the scenario tests share their authors' assumptions, and the simulator replaces the sockets, the disks, Ratis and
+the clients. A wrong assumption about any of them passes both. This check was written from the requirements and the user documents,
+without reading the product's source. Its recorder and checker import no class of the product.
+
+## Workload
+
+One process runs about 25 stock Java clients on one monotonic clock, against 17 partitions of four topics: 256 KiB segments that
+are evicted after 1 s, 4 MiB segments that stay local for 60 s, 20 s retention, and one that DeleteRecords trims.
+
+| Clients | Purpose |
+|---|---|
+| 5 idempotent producers, one per codec; 1 that takes a new producer id every 15 s | They retry forever, so a duplicate or a reordering is the server's |
+| 1 `acks=all` and 1 `acks=1` producer without retries | Every broker error reaches the history; uncommitted records exist that must be truncated |
+| 3 live consumers, 3 that replay random ranges, 3 that seek to just after the newest acknowledgement | Two of each three have a rack, and so read from followers. All have `auto.offset.reset=none` and `check.crcs` |
+| 2 groups (classic and KIP-848), each with a member that keeps rejoining | Each commit carries a unique id as its metadata |
+| Admin clients | All six kinds of ListOffsets, DeleteRecords, committed offsets |
+| 1 final consumer | Reads everything after the faults |
+
+Each record has a unique id as its key. Timestamps are out of order, and 1% are a year old. Some values are null, and a few large.
+
+## Promises and their checks
+
+P is a promise of the requirements, I an invariant of the design; `docs/guarantees.md` states them all. The *committed end* at a
+time is the highest offset that any `acks=all` response, read or ListOffsets answer had shown to be committed by then.
+
+| Promise | Check | Violation |
+|---|---|---|
+| P1, I1, I4: an acknowledged record is never lost | The final read returns every offset from the earliest to the committed end | `LOST_RECORD` |
+| The same for a success without an offset (a late retry) | A reader finds the record below the next latest offset | `LOST_RECORD` |
+| It stays at its offset, once | No record is seen at two offsets, or at another than the acknowledged one (`acks=1` too) | `MOVED_RECORD` |
+| Order | An idempotent producer's records are in send order; no record lies below the committed end of its send time | `REORDERED_RECORD` |
+| P2, I2, F2: one record per offset, from any leader and tier | All acknowledgements and reads of an offset name one record and one leader epoch; epochs never decrease | `CONFLICTING_RECORDS`, `WRONG_LEADER_EPOCH` |
+| P2, I3: no read past the high watermark | A read raises the committed end, so the record must survive, and every later latest offset must lie above it | `LOST_RECORD`, `LATEST_OFFSET_TOO_LOW` |
+| I3: offsets never decrease | Latest is at least the committed end at the query's start, and names only records already sent. Earliest is at least every earlier answer and acknowledged deletion | `LATEST_OFFSET_TOO_LOW`, `UNWRITTEN_OFFSET`, `EARLIEST_OFFSET_TOO_LOW` |
+| I5: one remote chain | Latest-tiered never decreases, and counts as committed | `TIERED_OFFSET_TOO_LOW` |
+| I6, F1: publish, then delete | Earliest-local never exceeds the next latest-tiered + 1, unless those records are deleted | `EVICTION_BEFORE_UPLOAD` |
+| P3, I6: only retention and DeleteRecords remove records | Each record below an earliest offset was sent at least `retention.ms` before, with no tolerance, or is covered by a started DeleteRecords | `UNJUSTIFIED_DELETION` |
+| P4, I7: nothing wrong is served | Each record read was sent before, to that partition, with the same key, value, headers and timestamp. Each poll continues at the consumer's position | `UNSENT_RECORD`, `CHANGED_RECORD`, `SKIPPED_OFFSET` |
+| I7: out of range needs proof | The offset is below the next earliest offset, and its deletion was already justified | `UNJUSTIFIED_OUT_OF_RANGE` |
+| Timestamp searches agree in both tiers | No record that was visible during the whole call is a better answer | `WRONG_TIMESTAMP_OFFSET` |
+| P4: faults refuse or delay | Every error is retriable and reports no corruption. A commit may also fail because of a rebalance | `NON_RETRIABLE_ERROR` |
+| Acknowledged commits are kept | A fetch returns a commit that was sent, and that no acknowledged or already fetched commit had overwritten | `LOST_COMMIT`, `UNSENT_COMMIT` |
+| A fault costs only time | No producer, live consumer, group or kind of query is without success on a partition for 90 s; live consumers and groups reach the end | `NO_PROGRESS` |
+
+`HistoryCheckerTest` has a history for each kind of violation, and for each uncertain outcome that must be accepted.
+
+Not visible in a history: bounded memory (I8), latency (F3), orphaned objects, retention by size, and the disasters beyond the
+guarantees' limits. Errors that a stock client retries by itself show only as a stall. Fetched commits are checked one way only
+after a timeout: such a request may be applied at any later time, so its reappearance is accepted.
+
+## Options
+
+- **A general linearizability search** is exponential in the concurrency, and a run has millions of calls. A log needs none: offsets
+  give the order, so each promise is a comparison with a monotonic bound, and the check takes two passes over the file.
+- **Checking inside the clients**, as the load generator does, cannot judge a read that arrives before its send's outcome, and leaves
+  nothing to examine afterwards.
+- **The file** keeps one id per record read and one checksum per poll and partition, instead of values: 60 bytes per record sent,
+  although each is read about eight times.
+
+## Findings
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| `UNJUSTIFIED_DELETION`, 29 answers in the first run (75 s): records expired up to about 0.3 s before their 20 s | A segment's commit time was the cluster time of the last tick. That is up to 500 ms old, or as old as a pause of the controller, and the next tick counted the difference as age | The commit reads the controller's clock. A tolerance in the checker would have hidden the unbounded case |
+| Brokers closed connections on which a Fetch response could not be encoded (seen in their logs; clients only retried) | An error response kept the codec's default records object | Fixed in the server |
+| `status` reported a corrupt object on an intact bucket | One response was corrupted in transit, and its reader left before the retry | An object is listed only after a second failed read |
+| After a power loss on all nodes, a controller had a snapshot of 0 bytes and discarded its log (seen in its log; the other two kept the quorum) | Ratis does not sync a snapshot that it receives. No kill can show that, and the simulator replaces Ratis | It is synced first: [controller-disk-guards.md](controller-disk-guards.md) |
+| `NO_PROGRESS`, 10 minutes into a run on separate machines: two idempotent producers were stuck for good on one partition each | After a leader was cut off, a retry was older than the five batches that a broker remembers | It gets `DUPLICATE_SEQUENCE_NUMBER`: [producer-state.md](producer-state.md) |
+
+A wrong guess: the embedded store cannot serve other machines through the fault proxy. It has no authentication and answers 403 to
+a host name other than loopback, so runs on separate machines use MinIO with credentials.
+
+## Order of system calls
+
+`SyncBeforeAcknowledgementTest` attaches one `strace` to all three brokers. One tracer stops each thread while it prints the call, so
+the order of its lines is causal across processes and no clocks are compared. It finds each record's bytes in the file writes, and
+each response by topic id, partition and offset in the socket writes. A write counts as synced if its descriptor has `O_DSYNC`, or
+after a later `fsync` or `fdatasync` of the file. Every third `pwrite64` is delayed by 20 ms, so that a missing wait would show.
+
+| Responses, by brokers whose sync had returned | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| `acks=all` | 0 | 0 | 0 | 300 |
+| `acks=1`, as the control | 0 | 174 | 55 | 71 |
