@@ -30,6 +30,12 @@ public final class Broker {
     private static final Logger LOGGER = LoggerFactory.getLogger(Broker.class);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
 
+    /**
+     * How long a broker only redirects clients after the handover. The checkpoint waits, because it would compete with the
+     * redirects for the CPU, and on a shared disk with the new leaders' syncs.
+     */
+    private static final Duration REDIRECT_PERIOD = Duration.ofMillis(500);
+
     private static final int MAX_RANGE_BYTES = 512 << 10;
 
     private final NodeEnvironment environment;
@@ -139,7 +145,9 @@ public final class Broker {
             }
         }));
         metadataClient.requestShutdown().thenRun(() -> handover.complete(null));
-        return handover.thenCompose(ignored -> CompletableFuture.allOf(shards.stream()
+        CompletableFuture<Void> redirection = new CompletableFuture<>();
+        handover.thenRun(() -> loop.execute(() -> loop.schedule(REDIRECT_PERIOD, () -> redirection.complete(null))));
+        return redirection.thenCompose(ignored -> CompletableFuture.allOf(shards.stream()
                 .map(shard ->
                         shard.callOnShard(() -> shard.getContext().logStore().writeCheckpoint()))
                 .toArray(CompletableFuture<?>[]::new)));

@@ -37,9 +37,6 @@ public final class BrokerProcess implements AutoCloseable {
     private static final Duration READY_LOG_INTERVAL = Duration.ofSeconds(10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
-    /** How long a broker keeps answering after the handover, so that its clients learn the new leaders from it. */
-    private static final Duration REDIRECT_PERIOD = Duration.ofMillis(500);
-
     private static final int MAX_CONNECTIONS = 200_000;
 
     /** The part of the open file limit that clients may use; segments, replication and the store need the rest. */
@@ -135,7 +132,6 @@ public final class BrokerProcess implements AutoCloseable {
     private static void handOverLeadership(Broker broker)
             throws InterruptedException, ExecutionException, TimeoutException {
         broker.stopGracefully().get(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        Thread.sleep(REDIRECT_PERIOD);
     }
 
     private static ListenerConfig createListenerConfig(NodeConfig config) {
