@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** One broker without its Kafka protocol layer: storage, shards, replication, tiering and the metadata client. */
 public final class Broker {
     private static final Logger LOGGER = LoggerFactory.getLogger(Broker.class);
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(7);
 
     /**
      * How long a broker only redirects clients after the handover. The checkpoint waits, because it would compete with the
@@ -144,7 +144,11 @@ public final class Broker {
                         HANDOVER_TIMEOUT.toSeconds());
             }
         }));
-        metadataClient.requestShutdown().thenRun(() -> handover.complete(null));
+        CompletableFuture.allOf(shards.stream()
+                        .map(shard -> shard.callOnShard(() -> LeadershipHandover.resignInBatches(shard)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(ignored -> metadataClient.requestShutdown())
+                .thenRun(() -> handover.complete(null));
         CompletableFuture<Void> redirection = new CompletableFuture<>();
         handover.thenRun(() -> loop.execute(() -> loop.schedule(REDIRECT_PERIOD, () -> redirection.complete(null))));
         return redirection.thenCompose(ignored -> CompletableFuture.allOf(shards.stream()

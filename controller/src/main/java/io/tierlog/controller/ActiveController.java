@@ -244,9 +244,13 @@ final class ActiveController implements BucketJobs.Host {
         }
     }
 
-    private static Runnable decideRequest(EntryBuilder entry, BrokerSession session, BrokerMessage.Request request) {
+    private Runnable decideRequest(EntryBuilder entry, BrokerSession session, BrokerMessage.Request request) {
         try {
             Object result = entry.decideRequest(request.request());
+            if (request.request() instanceof ControllerRequest.ResignLeadership) {
+                // Otherwise the partition would return to its preferred replica with the next tick.
+                periodicDecisions.recordBrokerChange();
+            }
             return () -> session.sendMessage(
                     new ControllerMessage.Result(request.requestId(), MetadataCodec.encodeResult(result)));
         } catch (RequestException e) {
