@@ -2,14 +2,20 @@ package io.tierlog.controller.raft;
 
 import io.tierlog.common.Endpoint;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Executes changes of the quorum on its leader. */
 final class MembershipChanger {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);
+
+    private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(20);
 
     private final RaftConfig config;
     private final PeerClient client;
@@ -44,6 +50,7 @@ final class MembershipChanger {
         }
         QuorumMember member = new QuorumMember(report.peerId(), raftAddress);
         if (leaderReport.members().contains(member)) {
+            awaitConfiguration(leader, member);
             return;
         }
         if (report.role() != MemberReport.Role.JOINING
@@ -55,6 +62,7 @@ final class MembershipChanger {
         List<QuorumMember> members = new ArrayList<>(excludeNode(leaderReport.members(), nodeId));
         members.add(member);
         leader.changeMembers(leaderReport.members(), members);
+        awaitConfiguration(leader, member);
         LOG.info("Added controller node.id={} with peerId={} to the quorum", nodeId, member.peerId());
     }
 
@@ -73,6 +81,41 @@ final class MembershipChanger {
         }
         leader.changeMembers(currentMembers, members);
         LOG.info("Removed controller node.id={} from the quorum", nodeId);
+    }
+
+    /**
+     * Waits until {@code addedMember} and every other reachable follower know that the configuration is committed. A
+     * majority commits it without them, but a member that lacks it cannot vote or refuses votes to {@code addedMember}.
+     */
+    private void awaitConfiguration(RatisMember leader, QuorumMember addedMember) throws IOException {
+        long startNanos = System.nanoTime();
+        MemberReport leaderReport = requireLeaderReport(leader);
+        List<Endpoint> addresses =
+                leaderReport.members().stream().map(QuorumMember::raftAddress).toList();
+        while (true) {
+            Map<Endpoint, MemberReport> reports = client.fetchReports(addresses);
+            if (reports.containsKey(addedMember.raftAddress())
+                    && reports.values().stream()
+                            .filter(report -> report.peerId().equals(addedMember.peerId())
+                                    || report.role() == MemberReport.Role.FOLLOWER)
+                            .allMatch(report -> report.members().contains(addedMember)
+                                    && report.previousMembers().isEmpty()
+                                    && report.commitIndex()
+                                            >= leaderReport.lastEntry().index())) {
+                return;
+            }
+            if (System.nanoTime() - startNanos > PROPAGATION_TIMEOUT.toNanos()) {
+                throw new IOException(
+                        "node.id=%d was added, but not every member has received the change after %d s; repeat the command"
+                                .formatted(addedMember.getNodeId(), PROPAGATION_TIMEOUT.toSeconds()));
+            }
+            try {
+                Thread.sleep(SAMPLE_INTERVAL);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("Interrupted while waiting for node.id=" + addedMember.getNodeId());
+            }
+        }
     }
 
     private static List<QuorumMember> excludeNode(List<QuorumMember> members, int nodeId) {

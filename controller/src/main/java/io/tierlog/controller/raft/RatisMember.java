@@ -130,7 +130,7 @@ final class RatisMember implements AutoCloseable {
     }
 
     PeerMessage handleCall(PeerMessage.RaftCall call) throws IOException {
-        return transport.handleCall(call, server);
+        return transport.handleCall(call, server, division.getRaftConf().getPeer(server.getId()) != null);
     }
 
     /** Returns the term in which this member leads and has applied all earlier entries. */

@@ -60,8 +60,12 @@ final class RatisTransport implements RaftServerRpc {
         this.lineageSupplier = lineageSupplier;
     }
 
-    /** Passes an incoming call to {@code server} if it is meant for this directory and the gate allows it. */
-    RaftReply handleCall(RaftCall call, RaftServerProtocol server) throws IOException {
+    /**
+     * Passes an incoming call to {@code server} if it is meant for this directory and the gate allows it.
+     *
+     * @param isVoter whether the last configuration in the local log names this member
+     */
+    RaftReply handleCall(RaftCall call, RaftServerProtocol server, boolean isVoter) throws IOException {
         if (!call.destinationPeerId().equals(self.peerId())) {
             throw new PeerCallException("it has peerId=%s, not %s".formatted(self.peerId(), call.destinationPeerId()));
         }
@@ -78,7 +82,7 @@ final class RatisTransport implements RaftServerRpc {
             case APPEND_ENTRIES -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.request());
                 yield request.getLeaderTerm() >= gate.getTermBound()
-                        ? server.appendEntries(request)
+                        ? server.appendEntries(correctInitializingFlag(request, isVoter))
                         : createAppendRejection(request, gate.getTermBound());
             }
             case INSTALL_SNAPSHOT -> {
@@ -173,6 +177,18 @@ final class RatisTransport implements RaftServerRpc {
 
     @Override
     public void close() {}
+
+    /**
+     * A new member takes part in elections from its first append that is not marked as initializing. The leader's flag
+     * can change one call after the configuration that names the member, which leaves a voter that refuses to vote, or
+     * one call before it, and Ratis closes a member whose election timeout expires outside its own configuration.
+     */
+    private AppendEntriesRequestProto correctInitializingFlag(AppendEntriesRequestProto request, boolean isVoter) {
+        boolean becomesVoter = request.getEntriesList().stream()
+                .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
+                .anyMatch(peer -> peer.getId().toStringUtf8().equals(self.peerId()));
+        return request.toBuilder().setInitializing(!isVoter && !becomesVoter).build();
+    }
 
     private void requireOpenGate() throws PeerCallException {
         if (!gate.isOpen()) {

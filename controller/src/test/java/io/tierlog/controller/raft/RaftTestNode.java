@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
@@ -19,6 +21,10 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     final List<String> entries = new CopyOnWriteArrayList<>();
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     volatile String lineage = "";
+
+    /** Delays every Raft call and report of this node, since each of them reads the lineage. */
+    volatile Duration callDelay = Duration.ZERO;
+
     private volatile long leaderTerm = ConsensusLog.NOT_LEADER;
     private SystemEnvironment system;
     private RatisConsensusLog log;
@@ -87,6 +93,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
 
     @Override
     public String getLineage() {
+        LockSupport.parkNanos(callDelay.toNanos());
         return lineage;
     }
 

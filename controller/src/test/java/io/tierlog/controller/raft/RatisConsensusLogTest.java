@@ -268,6 +268,31 @@ class RatisConsensusLogTest {
                 .containsExactly(2, 3, 4);
     }
 
+    /** The two old members commit the new configuration alone, before the slow new member has received it. */
+    @Test
+    void electsLeaderWithSlowNewMemberRightAfterItsAddition() throws Exception {
+        startQuorum();
+        appendEntries(5);
+        RaftTestNode addedNode = findFollower();
+        int nodeId = addedNode.config.nodeId();
+        addedNode.stop();
+        waitUntil(() -> succeeds(() -> client.removeMember(nodeId))
+                || nodes.stream()
+                        .filter(RaftTestNode::isLeader)
+                        .anyMatch(
+                                node -> node.getLog().createReport().getVoters().size() == 2));
+        addedNode.start();
+        waitUntil(() -> addedNode.getLog().createReport().role() == Role.JOINING);
+        addedNode.callDelay = ELECTION_TIMEOUT.multipliedBy(3);
+        waitUntil(() -> succeeds(() -> client.addMember(nodeId, toRpcAddress(addresses.get(nodeId)))));
+        addedNode.callDelay = Duration.ZERO;
+        MemberReport report = addedNode.getLog().createReport();
+        assertThat(report.members()).hasSize(3);
+        assertThat(report.previousMembers()).isEmpty();
+        waitForLeader().stop();
+        appendEntries(1);
+    }
+
     @Test
     void removedLeaderAndRemovedFollowerStop() throws Exception {
         startQuorum();
