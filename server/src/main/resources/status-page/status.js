@@ -1,6 +1,7 @@
 // Polls status.json and renders it. Text reaches the page only as text nodes, never as markup.
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 20000;
+const RATE_SAMPLE_COUNT = 10;
 const PAGE_SIZE = 50;
 const UNKNOWN = '–';
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB', 'EiB'];
@@ -12,8 +13,9 @@ const HEALTH_BADGES = {
   OFFLINE: ['offline', 'critical'],
 };
 
+/** The brokers' counters in the polls before the current one, oldest first. */
+const earlierSamples = [];
 let current = null;
-let previous = null;
 let pageIndex = 0;
 
 const getElement = (id) => document.getElementById(id);
@@ -60,19 +62,20 @@ function createBar(parts, totalSize) {
 
 /** Returns the rate of one of a broker's byte counters, or null before the second sample and after a restart. */
 function computeRate(broker, counterName) {
-  const earlierUsage = previous?.cluster.brokers.find((other) => other.brokerId === broker.brokerId)?.usage;
+  const [sample] = earlierSamples;
+  const earlierUsage = sample?.brokers.find((other) => other.brokerId === broker.brokerId)?.usage;
   if (!broker.usage || !earlierUsage) {
     return null;
   }
   const byteCount = broker.usage.counters[counterName] - earlierUsage.counters[counterName];
-  return byteCount < 0 ? null : 1000 * byteCount / (current.timeMs - previous.timeMs);
+  return byteCount < 0 ? null : 1000 * byteCount / (current.timeMs - sample.timeMs);
 }
 
 function renderSummary() {
   const {cluster} = current;
   const partitions = cluster.topics.flatMap((topic) => topic.partitions);
   const formatTotalRate = (counterName) =>
-    formatRate(previous && sumValues(cluster.brokers, (broker) => computeRate(broker, counterName)));
+    formatRate(earlierSamples.length === 0 ? null : sumValues(cluster.brokers, (broker) => computeRate(broker, counterName)));
   getElement('health').textContent = cluster.healthy ? 'Healthy' : 'Needs attention';
   getElement('health').className = `badge ${cluster.healthy ? 'good' : 'critical'}`;
   getElement('source').textContent = `Cluster ${cluster.clusterId} · generation ${cluster.generation} · `
@@ -87,8 +90,13 @@ function renderSummary() {
       + `of ${formatCount(partitions.length)}`],
   ].map(([name, value]) => createElement('div', '', createElement('dt', '', name), createElement('dd', '', value))));
   getElement('problem-section').hidden = cluster.problems.length === 0;
-  getElement('problems').replaceChildren(...cluster.problems.map((problem) => createElement(
-    'li', 'notice', createElement('strong', '', problem.description), createElement('div', 'muted', problem.action))));
+  getElement('problems').replaceChildren(...cluster.problems.map(createProblemItem));
+}
+
+function createProblemItem({description, action}) {
+  const [title] = description.split(': ');
+  return createElement('li', 'notice',
+    createElement('strong', '', title), description.slice(title.length), createElement('div', 'muted', action));
 }
 
 function createBrokerRow(broker) {
@@ -101,7 +109,7 @@ function createBrokerRow(broker) {
     row.append(Object.assign(createCell(), {colSpan: 9}));
     return row;
   }
-  const {backlogBytes, usedBytes, capacityBytes, timeUntilFullMs} = usage.tiering;
+  const {backlogBytes, usedBytes, capacityBytes} = usage.tiering;
   row.append(
     createNumberCell(`${usage.leaderCount} of ${usage.replicaCount}`),
     ...['producedBytes', 'sentBytes', 'uploadedBytes'].map((name) => createNumberCell(formatRate(computeRate(broker, name)))),
@@ -109,7 +117,7 @@ function createBrokerRow(broker) {
     createNumberCell(formatDuration(usage.uploadLagMs)),
     createElement('td', 'capacity', createBar([['both', usedBytes - backlogBytes], ['local', backlogBytes]], capacityBytes),
       `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`),
-    createNumberCell(timeUntilFullMs < 0 ? UNKNOWN : formatDuration(timeUntilFullMs)),
+    createNumberCell(usage.timeUntilFullMs < 0 ? UNKNOWN : formatDuration(usage.timeUntilFullMs)),
     createNumberCell(formatCount(usage.storeErrorCount)));
   return row;
 }
@@ -170,18 +178,20 @@ async function fetchStatus() {
     throw new Error(`HTTP ${response.status}`);
   }
   const status = await response.json();
-  if (status.timeMs !== current?.timeMs) {
-    [previous, current] = [current, status];
+  if (current && status.timeMs !== current.timeMs) {
+    earlierSamples.push({timeMs: current.timeMs, brokers: current.cluster.brokers});
+    earlierSamples.splice(0, earlierSamples.length - RATE_SAMPLE_COUNT);
   }
+  current = status;
 }
 
 async function refreshPage() {
   try {
     if (!document.hidden || !current) {
       await fetchStatus();
-      renderSummary();
-      // Rebuilding a table would discard the text that the user has selected in order to copy it.
-      if (!getSelection().anchorNode?.parentElement?.closest('table') || getSelection().isCollapsed) {
+      // Rendering would discard text that the user has selected in order to copy it.
+      if (getSelection().isCollapsed) {
+        renderSummary();
         getElement('brokers').replaceChildren(...current.cluster.brokers.map(createBrokerRow));
         renderPartitions();
       }

@@ -1,6 +1,7 @@
 package io.tierlog.broker;
 
 import io.tierlog.common.PartitionId;
+import java.util.List;
 
 /**
  * The state of one local replica.
@@ -17,4 +18,9 @@ public record ReplicaStatus(
         long sizeBytes,
         long backlogBytes,
         long backlogAgeMs,
-        int damagedSegmentCount) {}
+        int damagedSegmentCount) {
+    /** Returns the highest {@link #backlogAgeMs}, or 0. */
+    public static long computeUploadLagMs(List<ReplicaStatus> replicas) {
+        return replicas.stream().mapToLong(ReplicaStatus::backlogAgeMs).max().orElse(0);
+    }
+}

@@ -1,5 +1,6 @@
 package io.tierlog.tiering;
 
+import io.tierlog.tiering.pressure.DiskMonitor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,4 +26,13 @@ public record TieringStatus(
         @Nullable String lastStoreError,
         long lastStoreErrorTimeMs,
         boolean storeFailing,
-        List<String> damagedObjects) {}
+        List<String> damagedObjects) {
+    private static final long MIN_SIGNIFICANT_LAG_MS = 10_000;
+
+    /** Returns {@link #timeUntilFullMs}, or -1 while uploads keep up: the backlog then grows only until segments close. */
+    public long estimateTimeUntilFullMs(long uploadLagMs) {
+        return uploadLagMs >= MIN_SIGNIFICANT_LAG_MS || diskPressure >= DiskMonitor.URGENT_PRESSURE
+                ? timeUntilFullMs
+                : -1;
+    }
+}

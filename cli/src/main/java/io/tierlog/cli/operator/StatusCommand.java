@@ -137,9 +137,7 @@ public final class StatusCommand extends ClientCommand {
                     Units.formatBytes(usage.tiering().backlogBytes()) + ", "
                             + Units.formatDuration(usage.uploadLagMs()),
                     Units.formatBytes(usage.diskUsableBytes()),
-                    usage.tiering().timeUntilFullMs() < 0
-                            ? null
-                            : Units.formatDuration(usage.tiering().timeUntilFullMs()),
+                    usage.timeUntilFullMs() < 0 ? null : Units.formatDuration(usage.timeUntilFullMs()),
                     usage.storeErrorCount());
         }
         return table;

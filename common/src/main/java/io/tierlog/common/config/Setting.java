@@ -17,6 +17,9 @@ record Setting<T>(String key, Function<String, T> parser) {
     Optional<T> findValue(Map<String, String> values) {
         String value = values.getOrDefault(key, "").strip();
         try {
+            if (value.matches("(?s)[\"'].*|.*\\s#.*")) {
+                throw new IllegalArgumentException("a value takes no quotes, and a comment needs a line of its own");
+            }
             return value.isEmpty() ? Optional.empty() : Optional.of(parser.apply(value));
         } catch (IllegalArgumentException e) {
             throw new ConfigException("Invalid setting %s=%s: %s".formatted(key, value, e.getMessage()), e);

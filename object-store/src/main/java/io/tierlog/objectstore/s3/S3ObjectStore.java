@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -123,7 +124,8 @@ public final class S3ObjectStore implements ObjectStore {
                 if (!hasErrorCode(failure, "NoSuchUpload")) {
                     throw failure;
                 }
-                // Keys are never reused, so an existing object is the result of an earlier completion.
+                // An upload's key is new, so an existing object is the result of an earlier completion. A repair reads
+                // its object back.
                 client.headObject(
                         request -> request.bucket(bucket).key(upload.key()).overrideConfiguration(timeout));
             }
@@ -148,33 +150,15 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<List<MultipartUpload>> listMultipartUploads(String key) {
-        return executor.submitCall(
-                "ListMultipartUploads",
-                key,
-                config.baseTimeout(),
-                (client, timeout) -> client
-                        .listMultipartUploadsPaginator(
-                                request -> request.bucket(bucket).prefix(key).overrideConfiguration(timeout))
-                        .uploads()
-                        .stream()
-                        .filter(upload -> key.equals(upload.key()))
-                        .map(upload -> new MultipartUpload(key, upload.uploadId()))
+        return listUploadPages(key)
+                .thenApply(uploads -> uploads.stream()
+                        .filter(upload -> upload.key().equals(key))
                         .toList());
     }
 
     @Override
     public CompletableFuture<List<MultipartUpload>> listAllMultipartUploads() {
-        return executor.submitCall(
-                "ListMultipartUploads",
-                "",
-                config.baseTimeout(),
-                (client, timeout) -> client
-                        .listMultipartUploadsPaginator(
-                                request -> request.bucket(bucket).overrideConfiguration(timeout))
-                        .uploads()
-                        .stream()
-                        .map(upload -> new MultipartUpload(upload.key(), upload.uploadId()))
-                        .toList());
+        return listUploadPages(null);
     }
 
     @Override
@@ -261,6 +245,24 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public void close() {
         executor.close();
+    }
+
+    private CompletableFuture<List<MultipartUpload>> listUploadPages(@Nullable String prefix) {
+        return executor.submitCall(
+                "ListMultipartUploads", prefix == null ? "" : prefix, config.baseTimeout(), (client, timeout) -> {
+                    List<MultipartUpload> uploads = new ArrayList<>();
+                    for (var page : client.listMultipartUploadsPaginator(
+                            request -> request.bucket(bucket).prefix(prefix).overrideConfiguration(timeout))) {
+                        // The paginator takes an empty body for the last page, and without a marker it repeats the
+                        // first one forever.
+                        if (requireField(page.isTruncated(), "IsTruncated")) {
+                            requireField(page.nextKeyMarker(), "NextKeyMarker");
+                        }
+                        page.uploads()
+                                .forEach(upload -> uploads.add(new MultipartUpload(upload.key(), upload.uploadId())));
+                    }
+                    return uploads;
+                });
     }
 
     /** Returns false if the precondition {@code ifNoneMatch} failed. A 409 is a failure: no writer has won yet. */

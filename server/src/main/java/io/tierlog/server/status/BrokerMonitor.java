@@ -99,16 +99,14 @@ public final class BrokerMonitor {
         metrics.registerGauge(
                 "tiering_upload_lag_seconds",
                 "How long the oldest closed local segment has been waiting for its upload",
-                () -> replicas.stream()
-                                .mapToLong(ReplicaStatus::backlogAgeMs)
-                                .max()
-                                .orElse(0)
-                        / 1e3);
+                () -> ReplicaStatus.computeUploadLagMs(replicas) / 1e3);
         metrics.registerGauge(
                 "tiering_time_until_full_seconds",
-                "When writes will be refused at the backlog's recent growth rate; +Inf if it does not grow",
+                "When writes will be refused at the backlog's recent growth rate; +Inf while uploads keep up",
                 () -> {
-                    long timeUntilFullMs = broker.tieringStatus().get().timeUntilFullMs();
+                    long timeUntilFullMs = broker.tieringStatus()
+                            .get()
+                            .estimateTimeUntilFullMs(ReplicaStatus.computeUploadLagMs(replicas));
                     return timeUntilFullMs < 0 ? Double.POSITIVE_INFINITY : timeUntilFullMs / 1e3;
                 });
         metrics.registerGauge(

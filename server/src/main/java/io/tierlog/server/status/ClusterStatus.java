@@ -49,11 +49,13 @@ public record ClusterStatus(
      * The local state of a broker.
      *
      * @param uploadLagMs how long its oldest closed segment has been waiting for an upload
+     * @param timeUntilFullMs -1 while uploads keep up
      */
     public record Usage(
             int leaderCount,
             int replicaCount,
             long uploadLagMs,
+            long timeUntilFullMs,
             long diskUsableBytes,
             int damagedSegmentCount,
             long storeErrorCount,
@@ -164,10 +166,12 @@ public record ClusterStatus(
 
     private static Usage summarizeUsage(BrokerDescription broker) {
         List<ReplicaStatus> replicas = broker.replicas();
+        long uploadLagMs = ReplicaStatus.computeUploadLagMs(replicas);
         return new Usage(
                 (int) replicas.stream().filter(ReplicaStatus::leader).count(),
                 replicas.size(),
-                replicas.stream().mapToLong(ReplicaStatus::backlogAgeMs).max().orElse(0),
+                uploadLagMs,
+                broker.tiering().estimateTimeUntilFullMs(uploadLagMs),
                 broker.diskUsableBytes(),
                 replicas.stream().mapToInt(ReplicaStatus::damagedSegmentCount).sum(),
                 getCounter(broker, "store_errors_total"),

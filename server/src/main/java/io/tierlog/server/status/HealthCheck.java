@@ -117,10 +117,10 @@ final class HealthCheck {
                                     name,
                                     Units.formatDuration(usage.uploadLagMs()),
                                     Units.formatBytes(tiering.backlogBytes()),
-                                    tiering.timeUntilFullMs() < 0
+                                    usage.timeUntilFullMs() < 0
                                             ? ""
                                             : ", and its disk is full in "
-                                                    + Units.formatDuration(tiering.timeUntilFullMs())),
+                                                    + Units.formatDuration(usage.timeUntilFullMs())),
                     "Check the store's errors and bandwidth. Nothing is deleted before its upload."));
         }
         if (usage.damagedSegmentCount() > 0) {

@@ -1,0 +1,104 @@
+# Prometheus alert rules for one Tierlog cluster per job.
+groups:
+  - name: tierlog
+    rules:
+      - alert: TierlogNodeDown
+        expr: up{job="tierlog"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: "Check its process and its log, and start it again. An empty data directory is allowed."
+      - alert: TierlogNodeNotReady
+        expr: tierlog_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready"
+          description: "Its /ready endpoint gives the reason."
+      - alert: TierlogNoActiveController
+        expr: max by (job) (tierlog_controller_active or 0 * tierlog_ready) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No active controller is scraped"
+          description: "Start the stopped controllers. Until then there is no failover and no upload is committed."
+      - alert: TierlogControllerHalted
+        expr: tierlog_controller_halted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses to decide"
+          description: "Its log gives the reason. See docs/disasters.md."
+      - alert: TierlogPartitionsUnavailable
+        expr: tierlog_cluster_partitions{health=~"offline|read_only|under_min_isr"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions refuse writes ({{ $labels.health }})"
+          description: "Start the stopped brokers. 'tierlog status' names the partitions."
+      - alert: TierlogPartitionsUnderReplicated
+        expr: tierlog_cluster_partitions{health="under_replicated"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions are under-replicated"
+          description: "Start or replace the stopped brokers. A running follower rejoins by itself."
+      - alert: TierlogUploadLag
+        expr: tierlog_tiering_upload_lag_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind with uploads"
+          description: "Check the store's errors and bandwidth with 'tierlog status'. Nothing is deleted before its upload."
+      - alert: TierlogDiskFullSoon
+        expr: tierlog_tiering_time_until_full_seconds < 2 * 3600
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes in {{ $value | humanizeDuration }}"
+          description: "Restore the uploads, or add disk space."
+      - alert: TierlogWritesLimited
+        expr: rate(tierlog_tiering_throttled_writes_total[5m]) + rate(tierlog_tiering_refused_writes_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} throttles or refuses writes for lack of disk space"
+          description: "Restore the uploads, or add disk space. Writes resume when the backlog drains."
+      - alert: TierlogStoreErrors
+        expr: rate(tierlog_store_errors_total[5m]) / rate(tierlog_store_requests_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the store calls of {{ $labels.instance }} fail"
+          description: "Check the store, the network and the node's credentials. Its log has the errors."
+      - alert: TierlogDamagedObjects
+        expr: tierlog_tiering_damaged_objects > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found {{ $value }} objects missing or corrupt"
+          description: "The scrubber has not repaired them, and the broker's log says why. Run 'tierlog verify', and restore the objects in the bucket."
+      - alert: TierlogObjectsRepaired
+        expr: increase(tierlog_scrub_repaired_objects_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired damaged objects"
+          description: "Find out what damaged them, and run 'tierlog verify': older objects have no local copy."
+      - alert: TierlogDamagedSegments
+        expr: increase(tierlog_segments_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged local segments"
+          description: "They are repaired or evicted by themselves. Check the disk."
+      - alert: TierlogEventLoopDelay
+        expr: tierlog_event_loop_max_lag_seconds > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "An event loop of {{ $labels.instance }} runs {{ $value | humanizeDuration }} late"
+          description: "Check the CPU load and the garbage collection of its machine."
+      - alert: TierlogOpenFilesNearLimit
+        expr: tierlog_process_open_files / tierlog_process_max_files > 0.75
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its open file limit"
+          description: "Raise the limit. A broker refuses connections at 80%."

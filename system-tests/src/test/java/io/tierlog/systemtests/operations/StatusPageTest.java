@@ -1,0 +1,74 @@
+package io.tierlog.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+@Tag("external")
+class StatusPageTest {
+    private static final String MARKUP = "<img src=x onerror=alert(1)><b>&amp;</b>";
+    private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster().setControllerCount(1).setNodeSetting("rack", MARKUP);
+
+    @Test
+    void showsBrokersThroughputAndRangesOfThousandsOfPartitions() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTieredTopic(PARTITION.topic(), 1);
+        clients.createTopic(new NewTopic(
+                "positions",
+                IntStream.range(0, 3000)
+                        .boxed()
+                        .collect(Collectors.toMap(index -> index, index -> List.of(1 + index % 2)))));
+        clients.produceValues(PARTITION, Monitoring.createValues(300));
+        clients.flushAndEvict(PARTITION.topic());
+        Browser browser = cluster.addResource(
+                new Browser(cluster.getDirectory().getPath(), cluster.getBasePort() + Monitoring.SPARE_PORT_OFFSET));
+
+        browser.openPage(Monitoring.getNodeUri(cluster, NodeName.nameBroker(1), "/"));
+        browser.waitForText("#health", "Healthy");
+        assertThat(browser.getTexts("#brokers td:nth-child(3)")).containsExactly(MARKUP, MARKUP, MARKUP);
+        assertThat(browser.getTexts("img, b")).isEmpty();
+
+        clients.produceValues(PARTITION, List.of("local"));
+        browser.waitForText("#partitions tr", "[0, 300)\t[300, 301)");
+        Conditions.waitUntil("the page shows throughput", () -> {
+            clients.produceValues(PARTITION, Monitoring.createValues(100));
+            return browser.getTexts("#totals dd").getFirst().matches("[1-9][\\d.]* [KM]iB/s");
+        });
+
+        browser.waitForText("#page-range", "1 to 50 of 3,001");
+        browser.clickElement("#next-page");
+        assertThat(browser.getTexts("#partitions td:first-child")).hasSize(50).startsWith("positions-49");
+        browser.typeText("#filter", "-299");
+        assertThat(browser.getTexts("#partitions td:first-child")).hasSize(11).endsWith("positions-2999");
+        // WebDriver's code of the backspace key.
+        browser.typeText("#filter", "\uE003".repeat(4));
+
+        cluster.killNodes(NodeName.nameBroker(3));
+        browser.clickElement("#only-unhealthy");
+        browser.waitForText("#problems li", "Broker 3 is down");
+        assertThat(browser.getTexts("#partitions tr"))
+                .singleElement()
+                .asString()
+                .contains("events-0", "under-replicated");
+        assertThat(browser.getErrors()).isEmpty();
+
+        cluster.killNodes(NodeName.nameBroker(1));
+        browser.waitForText("#error", "out of date");
+        assertThat(browser.getTexts("#health")).containsExactly("Unknown");
+        assertThat(browser.getErrors()).isNotEmpty();
+    }
+}
