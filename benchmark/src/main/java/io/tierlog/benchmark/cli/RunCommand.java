@@ -35,7 +35,9 @@ final class RunCommand implements Callable<Integer> {
         }
         options.load.setBootstrapServers(bootstrapServers);
         WorkloadRunner runner = new WorkloadRunner(options.load, options.replay, options.method, StepObserver.NONE);
-        return options.output.reportResults(
-                List.of(runner.runWorkload(systemName, Instant.ofEpochSecond(startEpochSeconds))));
+        return options.output.reportResults(List.of(runner.runWorkload(
+                systemName,
+                Instant.ofEpochSecond(startEpochSeconds),
+                progress -> options.output.saveResults(List.of(progress)))));
     }
 }

@@ -40,7 +40,7 @@ final class FleetConnection {
     private static final Logger LOG = LoggerFactory.getLogger(FleetConnection.class);
     private static final int MAX_IN_FLIGHT_COUNT = 5;
     private static final int MAX_BACKLOG_COUNT = 1 << 20;
-    private static final int MAX_RESPONSE_BYTES = 1 << 20;
+    private static final long METADATA_MAX_AGE_NANOS = TimeUnit.MINUTES.toNanos(5);
     private static final int RETRY_BACKOFF_MS = 100;
     private static final short API_VERSIONS_VERSION = 0;
     private static final short INIT_PRODUCER_ID_VERSION = 1;
@@ -49,6 +49,8 @@ final class FleetConnection {
         DISCONNECTED,
         /** Connecting, or waiting for the ApiVersions response. */
         NEGOTIATING,
+        /** A direct connection requests the topic's metadata like a stock client, but only to load the broker. */
+        LOADING_METADATA,
         INITIALIZING_PRODUCER_ID,
         PRODUCING,
         /** A request failed, and the responses to the later ones are ignored. */
@@ -77,12 +79,14 @@ final class FleetConnection {
     private int nextRequestId;
     private int nextResponseId;
     private long lastProgressNanos;
+    private long nextMetadataNanos;
 
     FleetConnection(FleetShard shard, int keyIndex) {
         this.shard = shard;
         this.keyIndex = keyIndex;
         context = shard.context;
         partition = context.keySpace.getPartition(keyIndex);
+        nextMetadataNanos = isDirect() ? shard.random.nextLong(METADATA_MAX_AGE_NANOS) : Long.MAX_VALUE;
     }
 
     boolean isReady() {
@@ -115,6 +119,9 @@ final class FleetConnection {
             }
         } else if (hasLeaderMoved()) {
             reconnectToLeader();
+        } else if (state == State.PRODUCING && nowNanos >= nextMetadataNanos) {
+            nextMetadataNanos += METADATA_MAX_AGE_NANOS;
+            requestMetadata();
         }
     }
 
@@ -138,7 +145,7 @@ final class FleetConnection {
                         created.pipeline()
                                 .addLast(
                                         new LengthFieldBasedFrameDecoder(
-                                                MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                                                FleetProtocol.MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
                                         new ResponseHandler());
                     }
                 })
@@ -213,6 +220,16 @@ final class FleetConnection {
         return current;
     }
 
+    private boolean isDirect() {
+        return context.config.getDirectConnectionCount() > 0;
+    }
+
+    private void requestMetadata() {
+        state = State.LOADING_METADATA;
+        writeRequest(FleetProtocol.createMetadataRequest(context.config.getTopic()), FleetProtocol.METADATA_VERSION)
+                .flush();
+    }
+
     private void requestProducerId() {
         state = State.INITIALIZING_PRODUCER_ID;
         writeRequest(
@@ -275,6 +292,11 @@ final class FleetConnection {
             case NEGOTIATING ->
                 handleApiVersions(FleetProtocol.decodeResponse(
                         frame, new ApiVersionsResponseData(), API_VERSIONS_VERSION, correlationId));
+            case LOADING_METADATA -> {
+                FleetProtocol.skipResponseHeader(
+                        frame, ApiKeys.METADATA, FleetProtocol.METADATA_VERSION, correlationId);
+                initializeProducer();
+            }
             case INITIALIZING_PRODUCER_ID ->
                 handleProducerId(FleetProtocol.decodeResponse(
                         frame, new InitProducerIdResponseData(), INIT_PRODUCER_ID_VERSION, correlationId));
@@ -293,6 +315,14 @@ final class FleetConnection {
             return;
         }
         produceVersion = (short) Math.min(produce.maxVersion(), ApiKeys.PRODUCE.latestVersion(false));
+        if (isDirect()) {
+            requestMetadata();
+        } else {
+            initializeProducer();
+        }
+    }
+
+    private void initializeProducer() {
         if (producerId == RecordBatch.NO_PRODUCER_ID) {
             requestProducerId();
         } else {

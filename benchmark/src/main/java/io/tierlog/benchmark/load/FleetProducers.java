@@ -24,12 +24,12 @@ final class FleetProducers implements Producers {
     private final List<FleetShard> shards = new ArrayList<>();
     private final Thread metadataThread;
 
-    FleetProducers(LoadContext context) {
+    FleetProducers(LoadContext context, int[] ownedKeys) {
         Map<String, Object> properties = context.config.getClientProperties();
         String securityProtocol = String.valueOf(properties.getOrDefault("security.protocol", "PLAINTEXT"));
         if (!securityProtocol.strip().equalsIgnoreCase("PLAINTEXT")) {
-            throw new IllegalArgumentException("The fleet workload does not support security.protocol="
-                    + securityProtocol + "; use the gateway workload");
+            throw new IllegalArgumentException("Fleet connections do not support security.protocol=" + securityProtocol
+                    + "; use the gateway workload");
         }
         int requestTimeoutMs = Integer.parseInt(String.valueOf(properties.getOrDefault("request.timeout.ms", 30_000))
                 .strip());
@@ -39,7 +39,6 @@ final class FleetProducers implements Producers {
         metadataThread =
                 context.violations.startThread("fleet-metadata", () -> leaders.runRefreshLoop(metadataMaxAgeMs));
 
-        int[] ownedKeys = context.getOwnedKeys();
         int shardCount = Math.clamp(
                 ownedKeys.length / MIN_CONNECTIONS_PER_SHARD,
                 1,

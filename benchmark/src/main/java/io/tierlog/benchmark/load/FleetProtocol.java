@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -18,6 +19,8 @@ import org.apache.kafka.common.requests.ResponseHeader;
 
 /** Encodes the fleet's requests and decodes their responses. */
 final class FleetProtocol {
+    static final short METADATA_VERSION = 12;
+    static final int MAX_RESPONSE_BYTES = 64 << 20;
     private static final String CLIENT_ID = "fleet";
 
     private FleetProtocol() {}
@@ -37,14 +40,23 @@ final class FleetProtocol {
     /** Reads {@code frame}, which has no length prefix, into {@code response}. */
     static <T extends ApiMessage> T decodeResponse(
             ByteBuffer frame, T response, short version, int expectedCorrelationId) {
-        ResponseHeader header =
-                ResponseHeader.parse(frame, ApiKeys.forId(response.apiKey()).responseHeaderVersion(version));
+        skipResponseHeader(frame, ApiKeys.forId(response.apiKey()), version, expectedCorrelationId);
+        response.read(new ByteBufferAccessor(frame), version);
+        return response;
+    }
+
+    static void skipResponseHeader(ByteBuffer frame, ApiKeys apiKey, short version, int expectedCorrelationId) {
+        ResponseHeader header = ResponseHeader.parse(frame, apiKey.responseHeaderVersion(version));
         if (header.correlationId() != expectedCorrelationId) {
             throw new IllegalStateException("Response has correlationId=%d, expected %d"
                     .formatted(header.correlationId(), expectedCorrelationId));
         }
-        response.read(new ByteBufferAccessor(frame), version);
-        return response;
+    }
+
+    static MetadataRequestData createMetadataRequest(String topic) {
+        return new MetadataRequestData()
+                .setAllowAutoTopicCreation(false)
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
     }
 
     static MemoryRecords createBatch(

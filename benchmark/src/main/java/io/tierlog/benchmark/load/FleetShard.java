@@ -85,13 +85,13 @@ final class FleetShard {
     private void checkConnections() {
         long nowNanos = context.timeline.getNanos();
         boolean discardsBacklog = context.phase.discardsBacklog();
+        ready = ready || connections.stream().allMatch(FleetConnection::isReady);
         for (FleetConnection connection : connections) {
             connection.checkTimeout(nowNanos);
             if (discardsBacklog) {
                 connection.discardBacklog(nowNanos);
             }
         }
-        ready = ready || connections.stream().allMatch(FleetConnection::isReady);
         if (valueBytes > 0) {
             batchSizeRatio = (double) batchBytes / valueBytes;
         }

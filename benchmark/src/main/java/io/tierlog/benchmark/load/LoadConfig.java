@@ -7,13 +7,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.utils.Utils;
@@ -83,6 +80,19 @@ public final class LoadConfig {
             names = "--producers-own-partitions",
             description = "Divide partitions, instead of keys, among the stock producers.")
     private boolean producersOwnPartitions;
+
+    @Option(
+            names = "--generators-own-leaders",
+            description = "Divide the partitions among the generators by preferred leader, instead of by index.")
+    private boolean generatorsOwnLeaders;
+
+    @Option(
+            names = "--direct-connections",
+            description = "Fleet connections of all generators that run beside the stock producers, without skew.")
+    private int directConnectionCount;
+
+    @Option(names = "--direct-share", description = "Their fraction of --rate. Default: ${DEFAULT-VALUE}.")
+    private double directShare = 0.04;
 
     @Option(names = "--topic-config", paramLabel = "KEY=VALUE", description = "Overrides a setting of the new topic.")
     private Map<String, String> topicOverrides = new LinkedHashMap<>();
@@ -260,26 +270,37 @@ public final class LoadConfig {
         return workload.producerType == Workload.ProducerType.FLEET;
     }
 
+    boolean hasFleetConnections() {
+        return isFleet() || directConnectionCount > 0;
+    }
+
     boolean doProducersOwnPartitions() {
         return producersOwnPartitions;
+    }
+
+    boolean doGeneratorsOwnLeaders() {
+        return generatorsOwnLeaders;
+    }
+
+    /** Direct connections have the last keys of the key space. */
+    int getDirectConnectionCount() {
+        return directConnectionCount;
     }
 
     KeySpace createKeySpace() {
         int count =
                 isFleet() ? getProducerCount() : Objects.requireNonNullElse(keyCount, workload.producerType.keyCount);
-        return new KeySpace(count, Objects.requireNonNullElse(skew, workload.producerType.skew), getPartitionCount());
+        return new KeySpace(
+                count,
+                Objects.requireNonNullElse(skew, workload.producerType.skew),
+                directConnectionCount,
+                directConnectionCount == 0 ? 0 : directShare,
+                getPartitionCount());
     }
 
     /** Returns whether {@code index}, one of {@code count} partitions or jobs, is in this generator's range. */
     public boolean ownsIndex(int index, int count) {
         return (long) index * generatorCount / count == generatorIndex;
-    }
-
-    List<TopicPartition> getOwnedPartitions() {
-        return IntStream.range(0, getPartitionCount())
-                .filter(partition -> ownsIndex(partition, getPartitionCount()))
-                .mapToObj(partition -> new TopicPartition(topic, partition))
-                .toList();
     }
 
     public Map<String, String> getTopicConfig() {
@@ -354,12 +375,14 @@ public final class LoadConfig {
         requireRange("consumers", consumerCount, 1, 1000);
         requireRange("generator-count", generatorCount, 1, getPartitionCount());
         requireRange("generator-index", generatorIndex, 0, generatorCount - 1);
+        requireRange("direct-connections", directConnectionCount, 0, isFleet() ? 0 : 1_000_000);
+        requireRange("direct-share", directShare, 0.0001, 0.9999);
         Compression.of(codec);
         if (generatorCount > 1 && topic.equals(defaultTopic)) {
             throw new IllegalArgumentException("generator-count=" + generatorCount + " needs --topic");
         }
-        if (isFleet() && Double.isInfinite(getRate())) {
-            throw new IllegalArgumentException("The fleet workload needs a finite rate");
+        if (hasFleetConnections() && Double.isInfinite(getRate())) {
+            throw new IllegalArgumentException("Fleet connections need a finite rate");
         }
     }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 
 /** The state that the producers and consumers of one generator share. Thread-safe. */
 final class LoadContext {
@@ -51,13 +50,6 @@ final class LoadContext {
                 config.getConsumerSetCount(),
                 violations);
         timeline = new Timeline(config.getConsumerSetCount(), config.getSegmentBytes());
-    }
-
-    /** Returns the indexes of the keys that belong to this generator's partitions. */
-    int[] getOwnedKeys() {
-        return IntStream.range(0, keySpace.getKeyCount())
-                .filter(keyIndex -> config.ownsIndex(keySpace.getPartition(keyIndex), config.getPartitionCount()))
-                .toArray();
     }
 
     ArrivalSchedule createSchedule(int[] keyIndexes) {

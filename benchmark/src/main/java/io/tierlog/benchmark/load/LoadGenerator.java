@@ -36,6 +36,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<Thread> samplerThreads = new ArrayList<>();
     private @Nullable Producers producers;
     private int firstSecond;
+    private Duration connectTime = Duration.ZERO;
 
     private LoadGenerator(LoadConfig config) {
         config.validateParameters();
@@ -66,10 +67,12 @@ public final class LoadGenerator implements AutoCloseable {
         LoadConfig config = context.config;
         admin.createTopic(
                 config.getTopic(), config.getPartitionCount(), config.getReplicationFactor(), config.getTopicConfig());
+        GeneratorShare share = GeneratorShare.selectShare(config, admin);
         Map<TopicPartition, Long> startOffsets =
-                admin.waitForOffsets(config.getOwnedPartitions(), OffsetSpec.latest(), config.getDrainTimeout());
+                admin.waitForOffsets(share.listPartitions(), OffsetSpec.latest(), config.getDrainTimeout());
         List<LiveConsumer> consumers = startConsumers(startOffsets);
-        Producers started = config.isFleet() ? new FleetProducers(context) : new StockProducers(context);
+        long connectStartNanos = System.nanoTime();
+        Producers started = share.startProducers(context);
         producers = started;
         BooleanSupplier isReady = () -> started.isReady() && consumers.stream().allMatch(LiveConsumer::isReady);
         if (!waitUntil(() -> isReady.getAsBoolean() || !getViolations().isEmpty(), config.getDrainTimeout())
@@ -77,6 +80,7 @@ public final class LoadGenerator implements AutoCloseable {
             throw new IllegalStateException("The clients did not connect: timeout=%s, failures=%s"
                     .formatted(config.getDrainTimeout(), getViolations()));
         }
+        connectTime = Duration.ofNanos(System.nanoTime() - connectStartNanos);
         samplerThreads.add(
                 context.violations.startThread("load-cpu-sampler", () -> LoadSampler.sampleCpuTime(context.timeline)));
         samplerThreads.add(context.violations.startThread(
@@ -103,10 +107,18 @@ public final class LoadGenerator implements AutoCloseable {
     /** Changes the rate, or resumes after {@link #drainRecords}. {@code rate} is that of all generators together. */
     public void setRate(double rate) {
         LoadConfig.requireRange(
-                "rate", rate, 0.001, context.config.isFleet() ? Double.MAX_VALUE : Double.POSITIVE_INFINITY);
+                "rate",
+                rate,
+                0.001,
+                context.config.hasFleetConnections() ? Double.MAX_VALUE : Double.POSITIVE_INFINITY);
         LoadContext.Phase phase = context.phase;
         long startNanos = phase.endNanos() == Long.MAX_VALUE ? phase.startNanos() : context.timeline.getNanos();
         context.phase = new LoadContext.Phase(rate, startNanos, Long.MAX_VALUE, false);
+    }
+
+    /** Returns the time from the start of the first producer until every producer was ready to send. */
+    public Duration getConnectTime() {
+        return connectTime;
     }
 
     public long getAcknowledgedCount() {

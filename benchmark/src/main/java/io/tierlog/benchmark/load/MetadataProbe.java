@@ -7,26 +7,22 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 
 /** Asks one given broker for a topic's metadata. The stock clients choose the broker themselves, and hide leader epochs. */
 public final class MetadataProbe {
-    private static final short METADATA_VERSION = 12;
     private static final int METADATA_TIMEOUT_MS = 1000;
-    private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
     private MetadataProbe() {}
 
     public static MetadataResponseData fetchMetadata(InetSocketAddress address, String topic) throws IOException {
-        MetadataRequestData request = new MetadataRequestData()
-                .setAllowAutoTopicCreation(false)
-                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+        MetadataRequestData request = FleetProtocol.createMetadataRequest(topic);
         try (Socket socket = new Socket()) {
             socket.connect(address, METADATA_TIMEOUT_MS);
             socket.setSoTimeout(METADATA_TIMEOUT_MS);
-            ByteBuf frame = FleetProtocol.encodeRequest(UnpooledByteBufAllocator.DEFAULT, request, METADATA_VERSION, 0);
+            ByteBuf frame = FleetProtocol.encodeRequest(
+                    UnpooledByteBufAllocator.DEFAULT, request, FleetProtocol.METADATA_VERSION, 0);
             try {
                 frame.readBytes(socket.getOutputStream(), frame.readableBytes());
             } finally {
@@ -34,14 +30,14 @@ public final class MetadataProbe {
             }
             DataInputStream input = new DataInputStream(socket.getInputStream());
             int size = input.readInt();
-            if (size < 0 || size > MAX_RESPONSE_BYTES) {
-                throw new IOException(
-                        "Metadata response size=%d is outside [0, %d]".formatted(size, MAX_RESPONSE_BYTES));
+            if (size < 0 || size > FleetProtocol.MAX_RESPONSE_BYTES) {
+                throw new IOException("Metadata response size=%d is outside [0, %d]"
+                        .formatted(size, FleetProtocol.MAX_RESPONSE_BYTES));
             }
             byte[] response = new byte[size];
             input.readFully(response);
             return FleetProtocol.decodeResponse(
-                    ByteBuffer.wrap(response), new MetadataResponseData(), METADATA_VERSION, 0);
+                    ByteBuffer.wrap(response), new MetadataResponseData(), FleetProtocol.METADATA_VERSION, 0);
         }
     }
 }

@@ -27,11 +27,10 @@ final class StockProducers implements Producers {
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicInteger readyCount = new AtomicInteger();
 
-    StockProducers(LoadContext context) {
+    StockProducers(LoadContext context, int[] ownedKeys) {
         this.context = context;
         LoadConfig config = context.config;
         boolean largeBatches = config.getWorkload().producerType == Workload.ProducerType.BULK;
-        int[] ownedKeys = context.getOwnedKeys();
         for (int index = 0; index < config.getProducerCount(); index++) {
             int producerIndex = index;
             int[] keyIndexes = Arrays.stream(ownedKeys)

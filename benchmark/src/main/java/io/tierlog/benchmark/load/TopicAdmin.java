@@ -48,17 +48,36 @@ public final class TopicAdmin implements AutoCloseable {
     /** Returns the offsets as soon as every leader answers. */
     public Map<TopicPartition, Long> waitForOffsets(List<TopicPartition> partitions, OffsetSpec spec, Duration timeout)
             throws InterruptedException {
+        return retryCall("ListOffsets", partitions.getFirst().topic(), timeout, () -> listOffsets(partitions, spec));
+    }
+
+    /** Returns the first replica of each partition, in partition order, as soon as the brokers know the topic. */
+    List<Integer> waitForPreferredLeaders(String topic, Duration timeout) throws InterruptedException {
+        return retryCall(
+                "DescribeTopics",
+                topic,
+                timeout,
+                () -> admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
+                        .flatMap(description -> description.partitions().stream())
+                        .map(partition -> partition.replicas().getFirst().id())
+                        .toList());
+    }
+
+    private interface AdminCall<T> {
+        T getResult() throws InterruptedException, ExecutionException;
+    }
+
+    private static <T> T retryCall(String operation, String topic, Duration timeout, AdminCall<T> call)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
         while (true) {
             try {
-                return listOffsets(partitions, spec);
+                return call.getResult();
             } catch (ExecutionException e) {
                 if (!(e.getCause() instanceof RetriableException)
                         || System.nanoTime() - startNanos > timeout.toNanos()) {
                     throw new IllegalStateException(
-                            "ListOffsets failed for topic=%s: %s"
-                                    .formatted(partitions.getFirst().topic(), e.getCause()),
-                            e);
+                            "%s failed for topic=%s: %s".formatted(operation, topic, e.getCause()), e);
                 }
                 Thread.sleep(RETRY_BACKOFF);
             }

@@ -11,16 +11,23 @@ public final class KeySpace {
     private final double[] weights;
 
     public KeySpace(int keyCount, double skew, int partitionCount) {
-        keys = new byte[keyCount][];
-        partitions = new int[keyCount];
-        weights = new double[keyCount];
+        this(keyCount, skew, 0, 0, partitionCount);
+    }
+
+    /** Adds {@code uniformKeyCount} keys of equal weight, which together carry {@code uniformShare} of the traffic. */
+    public KeySpace(int keyCount, double skew, int uniformKeyCount, double uniformShare, int partitionCount) {
+        keys = new byte[keyCount + uniformKeyCount][];
+        partitions = new int[keys.length];
+        weights = new double[keys.length];
         double totalWeight = IntStream.rangeClosed(1, keyCount)
                 .mapToDouble(rank -> Math.pow(rank, -skew))
                 .sum();
-        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
             keys[keyIndex] = ("truck-" + (keyIndex + 1)).getBytes(StandardCharsets.US_ASCII);
             partitions[keyIndex] = Utils.toPositive(Utils.murmur2(keys[keyIndex])) % partitionCount;
-            weights[keyIndex] = Math.pow(keyIndex + 1, -skew) / totalWeight;
+            weights[keyIndex] = keyIndex < keyCount
+                    ? (1 - uniformShare) * Math.pow(keyIndex + 1, -skew) / totalWeight
+                    : uniformShare / uniformKeyCount;
         }
     }
 

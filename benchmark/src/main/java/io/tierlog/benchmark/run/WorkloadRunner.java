@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +39,17 @@ public final class WorkloadRunner {
 
     /** Connects the clients, and sends nothing before {@code startTime}. A void step ends the run. */
     public RunResult runWorkload(String system, Instant startTime) throws InterruptedException {
+        return runWorkload(system, startTime, _ -> {});
+    }
+
+    /** {@code progressListener} gets the result so far after each step. */
+    public RunResult runWorkload(String system, Instant startTime, Consumer<RunResult> progressListener)
+            throws InterruptedException {
         method.validateParameters(loadConfig);
         List<StepResult> steps = new ArrayList<>();
         try (ReplayLoad replay = ReplayLoad.start(loadConfig, replayConfig);
                 LoadGenerator generator = LoadGenerator.connect(loadConfig)) {
+            LOG.info("{}: connectTimeMs={}", system, generator.getConnectTime().toMillis());
             Thread.sleep(Duration.between(Instant.now(), startTime));
             RateSearch search = new RateSearch(method.precision);
             OptionalDouble rate =
@@ -59,9 +67,14 @@ public final class WorkloadRunner {
                         String.format(Locale.ROOT, "%.0f", step.offeredRate()),
                         step.getVerdict(),
                         step.load().latency());
+                progressListener.accept(createResult(system, steps));
                 rate = chooseNextRate(search, steps, generator.getTimeline().getCurrentSecond());
             }
         }
+        return createResult(system, steps);
+    }
+
+    private RunResult createResult(String system, List<StepResult> steps) {
         return new RunResult(system, loadConfig.getWorkload().toString(), method.search, List.copyOf(steps));
     }
 

@@ -78,7 +78,7 @@ final class FakeCluster implements AutoCloseable {
     private final List<FakePartition> partitions;
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final AtomicLong nextProducerId = new AtomicLong();
+    final AtomicLong nextProducerId = new AtomicLong();
     private volatile int leaderEpoch;
 
     FakeCluster(int partitionCount) throws IOException {
@@ -185,6 +185,7 @@ final class FakeCluster implements AutoCloseable {
                                 .mapToObj(index -> new MetadataResponseData.MetadataResponsePartition()
                                         .setPartitionIndex(index)
                                         .setLeaderId((index + epoch) % 2)
+                                        .setReplicaNodes(List.of(index % 2))
                                         .setLeaderEpoch(epoch))
                                 .toList()));
         return response;

@@ -105,6 +105,34 @@ class LoadGeneratorTest {
         }
     }
 
+    @Test
+    void runsDirectConnectionsBesideGatewaysThroughLeaderChanges() throws InterruptedException {
+        LoadConfig config = CommandLine.populateCommand(
+                createConfig(Workload.GATEWAY), "--direct-connections=20", "--direct-share=0.5");
+        try (LoadGenerator load = LoadGenerator.start(config)) {
+            load.waitForDeliveries(500, TIMEOUT);
+            assertThat(cluster.nextProducerId.get()).isGreaterThanOrEqualTo(22);
+            cluster.moveLeaders();
+            load.waitForDeliveries(500, TIMEOUT);
+            LoadResult result = load.stop().requireVerified();
+            assertThat(result.latency().count()).isEqualTo(load.getAcknowledgedCount());
+        }
+    }
+
+    @Test
+    void dividesPartitionsByPreferredLeader() throws InterruptedException {
+        LoadConfig config = CommandLine.populateCommand(
+                createConfig(Workload.GATEWAY),
+                "--generators-own-leaders",
+                "--generator-count=2",
+                "--generator-index=1");
+        try (TopicAdmin admin = new TopicAdmin(config)) {
+            assertThat(GeneratorShare.selectShare(config, admin).listPartitions())
+                    .extracting(partition -> partition.partition())
+                    .containsExactly(1, 3);
+        }
+    }
+
     private LoadConfig createConfig(Workload workload) {
         return new LoadConfig(cluster.getBootstrapServers(), workload)
                 .setTopic(FakeCluster.TOPIC)
