@@ -259,6 +259,20 @@ class S3ObjectStoreFaultTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "GET, /node$, ranged GET",
+        "GET, list-type, ListObjectsV2",
+        "POST, uploads, multipart upload",
+        "POST, delete, DeleteObjects"
+    })
+    void bucketCheckNamesFailingFeature(String method, String uriPattern, String feature) {
+        proxy.setRules(injectFault(Fault.SERVER_ERROR).withMethod(method).withUriPattern(uriPattern));
+        assertThat(BucketCheck.findProblems(store, "node"))
+                .singleElement()
+                .satisfies(problem -> assertThat(problem.message()).contains("feature '" + feature + "'"));
+    }
+
     @Test
     void bucketCheckDistinguishesMissingBucketFromOutage() {
         try (var missing = new S3ObjectStore(createConfig(proxy.getEndpoint(), "missing"), metrics)) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Queue;
@@ -45,6 +46,9 @@ class S3ResponseTest {
                 requestUris.add(exchange.getRequestURI().toString());
                 Response response = responses.remove();
                 byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
+                if (exchange.getRequestMethod().equals("PUT")) {
+                    exchange.getResponseHeaders().add("ETag", "tag");
+                }
                 exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
                 exchange.getResponseBody().write(body);
             }
@@ -109,6 +113,44 @@ class S3ResponseTest {
     void takesOnlyS3sErrorCodeForAMissingObject() {
         assertFailure(404, "<Error><Code>NoSuchKey</Code></Error>", () -> store.getObject("key"), Reason.NOT_FOUND);
         assertFailure(404, "<html><body>No route</body></html>", () -> store.getObject("key"), Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void takesOnly412ForALostConditionalWrite() {
+        responses.add(new Response(412, "<Error><Code>PreconditionFailed</Code></Error>"));
+        assertThat(store.putObjectIfAbsent("key", ByteBuffer.allocate(1)).join())
+                .isFalse();
+        assertFailure(
+                409,
+                "<Error><Code>ConditionalRequestConflict</Code></Error>",
+                () -> store.putObjectIfAbsent("key", ByteBuffer.allocate(1)),
+                Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void leavesTheRetryOfAnErrorResponseToTheCaller() {
+        assertFailure(503, "<Error><Code>SlowDown</Code></Error>", () -> store.getObject("key"), Reason.THROTTLED);
+        assertFailure(
+                500, "<Error><Code>InternalError</Code></Error>", () -> store.getObject("key"), Reason.UNAVAILABLE);
+        assertFailure(
+                200,
+                "<Error><Code>SlowDown</Code></Error>",
+                () -> store.completeMultipartUpload(UPLOAD, List.of()),
+                Reason.THROTTLED);
+        assertThat(requestUris).hasSize(3);
+    }
+
+    /** The server of this test neither checks nor returns checksums. */
+    @Test
+    void uploadsToAStoreThatIgnoresChecksums() {
+        responses.add(new Response(200, ""));
+        store.putObject("key", ByteBuffer.allocate(100)).join();
+        responses.add(new Response(200, ""));
+        var part = store.uploadPart(UPLOAD, 1, ByteBuffer.allocate(100)).join();
+        responses.add(
+                new Response(200, "<CompleteMultipartUploadResult><ETag>tag</ETag></CompleteMultipartUploadResult>"));
+        store.completeMultipartUpload(UPLOAD, List.of(part)).join();
+        assertThat(requestUris).hasSize(3);
     }
 
     @Test

@@ -15,6 +15,7 @@ public final class BucketCheck {
     /** The prefix of the probe objects. One remains only if its process was killed during the check. */
     public static final String KEY_PREFIX = "bucket-check/";
 
+    private static final String MULTIPART_FEATURE = "multipart upload";
     private static final byte[] CONTENT = "Tierlog bucket check".getBytes(StandardCharsets.US_ASCII);
 
     /** How a problem affects a cluster. */
@@ -46,15 +47,19 @@ public final class BucketCheck {
 
     private void runSteps() {
         if (!runStep(
+                "PUT",
                 "s3:PutObject",
                 () -> store.putObject(key, ByteBuffer.wrap(CONTENT)).join())) {
             return;
         }
-        runStep("s3:GetObject", this::checkRangedRead);
-        runStep("s3:PutObject", this::checkConditionalWrite);
-        runStep("s3:ListBucket", () -> store.listObjects(key, null).join());
-        runStep("s3:PutObject", this::checkMultipartUpload);
-        runStep("s3:DeleteObject", this::checkDeletion);
+        runStep("ranged GET", "s3:GetObject", this::checkRangedRead);
+        runStep("PUT with If-None-Match", "s3:PutObject", this::checkConditionalWrite);
+        runStep(
+                "ListObjectsV2",
+                "s3:ListBucket",
+                () -> store.listObjects(key, null).join());
+        runStep(MULTIPART_FEATURE, "s3:PutObject", this::checkMultipartUpload);
+        runStep("DeleteObjects", "s3:DeleteObject", this::checkDeletion);
     }
 
     private void checkRangedRead() {
@@ -77,13 +82,16 @@ public final class BucketCheck {
     private void checkMultipartUpload() {
         MultipartUpload upload = store.createMultipartUpload(key).join();
         runStep(
+                MULTIPART_FEATURE,
                 "s3:PutObject",
                 () -> store.uploadPart(upload, 1, ByteBuffer.wrap(CONTENT)).join());
         Set<MultipartUpload> uploads = new LinkedHashSet<>(List.of(upload));
         runStep(
+                MULTIPART_FEATURE,
                 "s3:ListBucketMultipartUploads",
                 () -> uploads.addAll(store.listMultipartUploads(key).join()));
         runStep(
+                MULTIPART_FEATURE,
                 "s3:AbortMultipartUpload",
                 () -> uploads.forEach(open -> store.abortMultipartUpload(open).join()));
     }
@@ -96,7 +104,7 @@ public final class BucketCheck {
     }
 
     /** Returns whether {@code step} succeeded. */
-    private boolean runStep(String permission, Runnable step) {
+    private boolean runStep(String feature, String permission, Runnable step) {
         try {
             step.run();
             return true;
@@ -104,12 +112,12 @@ public final class BucketCheck {
             if (!(failure.getCause() instanceof ObjectStoreException cause)) {
                 throw failure;
             }
-            problems.add(describeFailure(permission, cause.getReason(), String.valueOf(cause.getMessage())));
+            problems.add(describeFailure(feature, permission, cause.getReason(), String.valueOf(cause.getMessage())));
             return false;
         }
     }
 
-    private static Problem describeFailure(String permission, Reason reason, String detail) {
+    private static Problem describeFailure(String feature, String permission, Reason reason, String detail) {
         return switch (reason) {
             case ACCESS_DENIED ->
                 new Problem(
@@ -119,7 +127,9 @@ public final class BucketCheck {
             case NOT_FOUND, OBJECT_TOO_SHORT ->
                 new Problem(Severity.ERROR, "The bucket lost the probe object: " + detail);
             case THROTTLED, TIMED_OUT, UNAVAILABLE ->
-                new Problem(Severity.WARNING, "The store is unavailable: " + detail);
+                new Problem(
+                        Severity.WARNING,
+                        "The store is unavailable, or lacks the required feature '%s': %s".formatted(feature, detail));
         };
     }
 }

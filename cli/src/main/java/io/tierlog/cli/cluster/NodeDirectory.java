@@ -1,5 +1,6 @@
 package io.tierlog.cli.cluster;
 
+import io.tierlog.cli.support.RotatingLogFile;
 import java.io.File;
 import java.io.IOException;
 import java.io.Reader;
@@ -102,7 +103,9 @@ public record NodeDirectory(NodeName name, Path path) {
             command.addAll(List.of("taskset", "-c", cpus));
         }
         // The marker comes first, because the JDK reads only the first 4,096 bytes of another process's command line.
-        List<String> markedOptions = Stream.concat(Stream.of(getProcessMarker()), jvmOptions.stream())
+        List<String> markedOptions = Stream.concat(
+                        Stream.of(getProcessMarker(), "-D%s=%s".formatted(RotatingLogFile.FILE_PROPERTY, getLogFile())),
+                        jvmOptions.stream())
                 .toList();
         command.addAll(Processes.createTierlogCommand(markedOptions, arguments));
         Files.createDirectories(path);

@@ -7,6 +7,7 @@ import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.BrokerProcess;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
@@ -37,7 +38,11 @@ public final class ServerCommand implements Callable<Integer> {
     private static void checkBucket(NodeConfig config) {
         try (ObjectStore store = S3ObjectStore.create(config, new Metrics())) {
             String probeName = config.role().name().toLowerCase(Locale.ROOT) + "-" + config.nodeId();
-            for (BucketCheck.Problem problem : BucketCheck.findProblems(store, probeName)) {
+            List<BucketCheck.Problem> problems = BucketCheck.findProblems(store, probeName);
+            if (problems.isEmpty()) {
+                LOGGER.info("Bucket check: bucket={} has every required permission and feature", config.storeBucket());
+            }
+            for (BucketCheck.Problem problem : problems) {
                 if (problem.severity() == BucketCheck.Severity.ERROR) {
                     LOGGER.error("Bucket check: {}", problem.message());
                 } else {

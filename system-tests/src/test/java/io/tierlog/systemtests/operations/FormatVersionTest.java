@@ -41,6 +41,7 @@ class FormatVersionTest {
                 .allSatisfy(format -> assertThat(document)
                         .containsIgnoringCase(
                                 "| %s | `%s` | %d |".formatted(format.name(), formatMagic(format), format.version())));
+        assertThat(formats).extracting(BlobFormat::magic).doesNotHaveDuplicates();
     }
 
     /** Tries each file that a node reads at its start, one at a time. */

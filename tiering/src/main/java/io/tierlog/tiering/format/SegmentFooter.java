@@ -31,7 +31,7 @@ public record SegmentFooter(
     /** The limit of the size of a footer, and of a block. */
     public static final int MAX_BLOCK_BYTES = 256 << 20;
 
-    private static final BlobFormat FORMAT = new BlobFormat("Segment footer", 0x544c5346, 1);
+    private static final BlobFormat FORMAT = new BlobFormat("Object footer", 0x544c4f46, 1);
     private static final int BLOCK_ENTRY_BYTES = 13;
     private static final int CHUNK_ENTRY_BYTES = 2 * Long.BYTES + BLOCK_ENTRY_BYTES;
     private static final int HEADER_BYTES = 80 + BLOCK_ENTRY_BYTES;

@@ -87,7 +87,7 @@ class ObjectFormatTest {
 
     @Test
     void refusesANewerVersion() {
-        byte[] envelope = new BlobFormat("footer", 0x544c5346, 2).encode(new byte[200]);
+        byte[] envelope = new BlobFormat("footer", 0x544c4f46, 2).encode(new byte[200]);
         assertThatThrownBy(() -> SegmentFooter.decodeFooter(appendTrailer(envelope), "key"))
                 .isInstanceOf(NewerVersionException.class);
         PageReference page = createPage().reference();
@@ -147,7 +147,7 @@ class ObjectFormatTest {
     private void decodeMutatedFooter(TestObjects object) throws IOException {
         byte[] encoded = object.footer().encodeFooter();
         byte[] payload = mutateBytes(Arrays.copyOfRange(encoded, 12, encoded.length - 8));
-        byte[] mutated = appendTrailer(new BlobFormat("footer", 0x544c5346, 1).encode(payload));
+        byte[] mutated = appendTrailer(new BlobFormat("footer", 0x544c4f46, 1).encode(payload));
         SegmentFooter footer = SegmentFooter.decodeCommittedFooter(
                 mutated, object.key(), object.footer().createEntry(0));
         assertThat(object.decodeBlocks(footer, object.content())).isEqualTo(object.batches());
