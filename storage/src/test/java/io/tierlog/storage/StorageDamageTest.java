@@ -71,6 +71,21 @@ class StorageDamageTest {
     }
 
     @Test
+    void reportsNoLateDamageForAShortSpareWalFile() throws IOException {
+        Path sparePath = fixture.findFiles("wal", ".wal").getFirst().resolveSibling("0000000000000000020.wal");
+        fixture.disk.getFileAccess().replaceFile(sparePath, new byte[100]);
+        // Each start searches for later frames, and that search reaches the spare file before a write does.
+        for (int restartCount = 0; restartCount < 25; restartCount++) {
+            fixture.restartNode();
+            assertThat(fixture.storage.isDamaged())
+                    .as("restartCount=%d", restartCount)
+                    .isFalse();
+            fixture.log.appendMarker(restartCount + 2);
+            fixture.appendSynced(8, 100);
+        }
+    }
+
+    @Test
     void reportsACorruptFrameWhoseSuccessorsWereInAShortFile() throws IOException {
         fixture.appendSynced(12, 100);
         List<Path> paths = fixture.findFiles("wal", ".wal");

@@ -95,6 +95,18 @@ public final class WalFiles implements Closeable {
         }
     }
 
+    /**
+     * Called after a recovery without damage, so a short file holds no needed data. A later start, whose search for frames
+     * reaches that file, would report it as damage, possibly while another replica's disk is lost.
+     */
+    synchronized void replaceShortFiles() throws IOException {
+        for (long number : fileNumbers) {
+            if (disk.getFileSize(getPath(number)) != fileBytes) {
+                createFile(number);
+            }
+        }
+    }
+
     /** Durably writes the block-aligned range {@code [startPosition, endPosition)} of {@code ring}. */
     void writeRange(TailRing ring, long startPosition, long endPosition) throws IOException {
         if (endPosition / fileBytes > reservedNumber) {

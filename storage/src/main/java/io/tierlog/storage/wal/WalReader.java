@@ -72,6 +72,7 @@ public final class WalReader {
             damage = "the frame at position=%d cannot be replayed: %s".formatted(framePosition, e);
         }
         if (damage == null) {
+            files.replaceShortFiles();
             files.reserveFiles(framePosition, framePosition);
             eraseTornFrame();
         }

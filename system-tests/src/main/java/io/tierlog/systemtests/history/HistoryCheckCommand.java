@@ -78,6 +78,13 @@ public final class HistoryCheckCommand {
         Path clientConfig;
 
         @Option(
+                names = "--unauthorized-config",
+                paramLabel = "FILE",
+                description = "Client properties of a user who has only Describe on the topics. Its calls must fail.")
+        @Nullable
+        Path unauthorizedConfig;
+
+        @Option(
                 names = "--group-protocols",
                 split = ",",
                 arity = "0..1",
@@ -96,8 +103,13 @@ public final class HistoryCheckCommand {
             if (Files.exists(file)) {
                 throw new IOException(file + " already exists");
             }
-            RecorderConfig config =
-                    new RecorderConfig(loadClientProperties(), namePrefix, recordsPerSecond, groupProtocols, seed);
+            RecorderConfig config = new RecorderConfig(
+                    loadClientProperties(clientConfig),
+                    unauthorizedConfig == null ? null : loadClientProperties(unauthorizedConfig),
+                    namePrefix,
+                    recordsPerSecond,
+                    groupProtocols,
+                    seed);
             CountDownLatch stopRequested = new CountDownLatch(1);
             CompletableFuture<Boolean> fileClosed = new CompletableFuture<>();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -117,10 +129,10 @@ public final class HistoryCheckCommand {
             return 0;
         }
 
-        private Map<String, String> loadClientProperties() throws IOException {
+        private Map<String, String> loadClientProperties(@Nullable Path configFile) throws IOException {
             Properties properties = new Properties();
-            if (clientConfig != null) {
-                try (Reader reader = Files.newBufferedReader(clientConfig)) {
+            if (configFile != null) {
+                try (Reader reader = Files.newBufferedReader(configFile)) {
                     properties.load(reader);
                 }
             }

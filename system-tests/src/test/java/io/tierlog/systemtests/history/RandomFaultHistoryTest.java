@@ -31,6 +31,7 @@ class RandomFaultHistoryTest {
         Path file = cluster.getDirectory().getPath().resolve("history.gz");
         RecorderConfig config = new RecorderConfig(
                 Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+                null,
                 "history",
                 RECORDS_PER_SECOND,
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
@@ -52,6 +53,7 @@ class RandomFaultHistoryTest {
                 HistoryChecker.EXPIRED_RECORDS,
                 HistoryChecker.DELETED_RECORDS,
                 HistoryChecker.COMMITS,
+                HistoryChecker.ASSIGNMENTS,
                 HistoryChecker.ERRORS)) {
             assertThat(report.getCounter(counter)).as(counter).isPositive();
         }

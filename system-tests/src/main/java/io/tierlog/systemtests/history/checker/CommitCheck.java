@@ -6,11 +6,16 @@ import io.tierlog.systemtests.history.event.Event.CommitFetch;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that each committed offset of a group is a register: a fetch never returns an overwritten commit. */
+/**
+ * Checks that each committed offset of a group is a register with one writer: a fetch never returns an overwritten
+ * commit, and a member cannot commit once the partition has moved to another.
+ */
 final class CommitCheck {
     private final HistoryIndex index;
     private final CheckReport report;
@@ -28,12 +33,36 @@ final class CommitCheck {
         index.answeredCommitFetches.stream()
                 .collect(Collectors.groupingBy(fetch -> new Register(fetch.group(), fetch.partition())))
                 .forEach((register, fetches) -> checkRegister(commits.getOrDefault(register, List.of()), fetches));
+        commits.values().forEach(this::checkOwnership);
         report.addCount(
                 HistoryChecker.COMMITS,
                 index.commits.stream()
                         .filter(commit -> commit.failure() == null)
                         .count());
         report.addCount("committed-offset answers", index.answeredCommitFetches.size());
+    }
+
+    /** Only an acknowledged commit confirms an assignment, since a member may receive one that is already obsolete. */
+    private void checkOwnership(List<Commit> commits) {
+        List<Commit> acknowledgedCommits =
+                commits.stream().filter(commit -> commit.failure() == null).toList();
+        NavigableSet<Long> assignmentTimesNanos = acknowledgedCommits.stream()
+                .map(Commit::assignmentNanos)
+                .collect(Collectors.toCollection(TreeSet::new));
+        report.addCount(HistoryChecker.ASSIGNMENTS, assignmentTimesNanos.size());
+        for (Commit commit : acknowledgedCommits) {
+            Long nextAssignmentNanos = assignmentTimesNanos.higher(commit.assignmentNanos());
+            if (nextAssignmentNanos != null && nextAssignmentNanos < commit.startNanos()) {
+                report.addViolation(
+                        ViolationKind.COMMIT_BY_REPLACED_MEMBER,
+                        commit.endNanos(),
+                        "%s: %s started after another member's assignmentNanos=%d"
+                                .formatted(
+                                        index.partitions.get(commit.partition()).partition,
+                                        commit,
+                                        nextAssignmentNanos));
+            }
+        }
     }
 
     private void checkRegister(List<Commit> commits, List<CommitFetch> fetches) {

@@ -3,7 +3,10 @@ package io.tierlog.systemtests.history.checker;
 import io.tierlog.systemtests.history.event.Event;
 import java.util.Set;
 
-/** Checks that a fault reaches a client only as an error after which the same call may succeed. */
+/**
+ * Checks that a fault reaches a client only as an error after which the same call may succeed, and that a call without
+ * permission never succeeds.
+ */
 final class ErrorCheck {
     /** The client library classifies these as retriable, but they mean that a broker served or saw damaged bytes. */
     private static final Set<String> CORRUPTION_ERRORS = Set.of("CorruptRecordException");
@@ -17,9 +20,16 @@ final class ErrorCheck {
     static void checkCall(Event.Call call, CheckReport report) {
         Event.Failure failure = call.failure();
         if (failure == null) {
+            if (call instanceof Event.UnauthorizedCall) {
+                report.addViolation(ViolationKind.UNAUTHORIZED_ACCESS, call.endNanos(), call.toString());
+            }
             return;
         }
         String name = failure.exceptionName();
+        if (call instanceof Event.UnauthorizedCall unauthorized && name.equals("TopicAuthorizationException")) {
+            report.addCount(HistoryChecker.REFUSALS + unauthorized.api(), 1);
+            return;
+        }
         report.addCount(HistoryChecker.ERRORS, 1);
         report.addCount(HistoryChecker.ERRORS + ": " + call.getClass().getSimpleName() + " " + name, 1);
         boolean permitted = failure.retriable()

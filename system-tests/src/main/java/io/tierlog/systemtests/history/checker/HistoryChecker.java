@@ -19,6 +19,8 @@ public final class HistoryChecker {
     public static final String EXPIRED_RECORDS = "records removed by retention";
     public static final String DELETED_RECORDS = "records removed by DeleteRecords";
     public static final String COMMITS = "acknowledged offset commits";
+    public static final String ASSIGNMENTS = "partition assignments with an acknowledged commit";
+    public static final String REFUSALS = "refused unauthorized calls: ";
     public static final String ERRORS = "errors";
 
     private HistoryChecker() {}

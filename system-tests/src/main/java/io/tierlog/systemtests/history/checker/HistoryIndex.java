@@ -48,7 +48,7 @@ final class HistoryIndex {
             case Event.DeleteRecords deletion -> addDeletion(deletion);
             case Event.Commit commit -> commits.add(commit);
             case Event.CommitFetch fetch when fetch.failure() == null -> answeredCommitFetches.add(fetch);
-            case Event.OffsetQuery _, Event.CommitFetch _, Event.FailedPoll _ -> {}
+            case Event.OffsetQuery _, Event.CommitFetch _, Event.FailedPoll _, Event.UnauthorizedCall _ -> {}
         }
     }
 

@@ -134,10 +134,22 @@ public sealed interface Event {
             @Nullable Failure failure)
             implements Call {}
 
-    /** {@code commitId} is unique per call, and travels as the commit's metadata. */
+    /** A request of a user who has no permission for it. */
+    record UnauthorizedCall(
+            String api,
+            int partition,
+            long startNanos,
+            long endNanos,
+            @Nullable Failure failure) implements Call {}
+
+    /**
+     * @param assignmentNanos when the member received the partition
+     * @param commitId unique per call; it travels as the commit's metadata
+     */
     record Commit(
             String group,
             int partition,
+            long assignmentNanos,
             long startNanos,
             long endNanos,
             long commitId,

@@ -25,7 +25,7 @@ import java.util.zip.GZIPOutputStream;
  * further line is the name of an {@link Event} and its components, as two JSON values.
  */
 public final class HistoryFile {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int BUFFER_BYTES = 1 << 16;
     private static final ObjectMapper JSON = new ObjectMapper().disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
     private static final Map<String, Class<?>> EVENT_TYPES = Stream.of(Event.class, Event.Call.class)

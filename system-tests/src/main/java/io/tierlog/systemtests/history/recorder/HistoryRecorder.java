@@ -64,6 +64,10 @@ public final class HistoryRecorder implements AutoCloseable {
             recorder.startConsumers(racks);
             config.groupProtocols().forEach(protocol -> recorder.startGroup(config.namePrefix(), protocol));
             recorder.startAdmins();
+            if (config.unauthorizedProperties() != null) {
+                UnauthorizedClient client = new UnauthorizedClient(recorder.context, config.unauthorizedProperties());
+                recorder.loadThreads.add(recorder.startThread(UnauthorizedClient.CLIENT_ID, client::runCalls));
+            }
             return recorder;
         }
     }

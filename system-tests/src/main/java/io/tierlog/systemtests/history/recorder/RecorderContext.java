@@ -90,6 +90,10 @@ final class RecorderContext {
     }
 
     Map<String, Object> createClientProperties(String client) {
+        return createClientProperties(client, config.clientProperties());
+    }
+
+    Map<String, Object> createClientProperties(String client, Map<String, String> userProperties) {
         Map<String, Object> properties = new HashMap<>();
         properties.put("client.id", client);
         properties.put("request.timeout.ms", (int) REQUEST_TIMEOUT.toMillis());
@@ -97,7 +101,7 @@ final class RecorderContext {
         properties.put("socket.connection.setup.timeout.max.ms", 4000);
         properties.put("metadata.max.age.ms", 10_000);
         properties.put("enable.metrics.push", false);
-        properties.putAll(config.clientProperties());
+        properties.putAll(userProperties);
         return properties;
     }
 

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -67,13 +68,14 @@ final class RecordingGroup {
     /** Joins the group, reads and commits until {@code shouldLeave} holds, and leaves. */
     void runMember(BooleanSupplier shouldLeave) throws InterruptedException {
         try (RecordingConsumer member = new RecordingConsumer(context, group, properties)) {
+            Map<TopicPartition, Long> assignmentTimesNanos = new HashMap<>();
             member.getConsumer()
                     .subscribe(
                             context.getPartitions().stream()
                                     .map(TopicPartition::topic)
                                     .distinct()
                                     .toList(),
-                            new AssignmentListener(member));
+                            new AssignmentListener(context, member, assignmentTimesNanos));
             long commitNanos = context.getTimeNanos();
             while (!shouldLeave.getAsBoolean()) {
                 resumePartitions(member);
@@ -81,7 +83,7 @@ final class RecordingGroup {
                 member.getPositions()
                         .forEach((partition, offset) -> highestPositions.merge(partition, offset, Math::max));
                 if (context.getTimeNanos() - commitNanos > COMMIT_INTERVAL.toNanos()) {
-                    commitPositions(member);
+                    commitPositions(member, assignmentTimesNanos);
                     commitNanos = context.getTimeNanos();
                 }
             }
@@ -111,7 +113,7 @@ final class RecordingGroup {
         member.getConsumer().resume(partitions);
     }
 
-    private void commitPositions(RecordingConsumer member) {
+    private void commitPositions(RecordingConsumer member, Map<TopicPartition, Long> assignmentTimesNanos) {
         long commitId = context.allocateCommitId();
         Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
         member.getPositions()
@@ -130,6 +132,7 @@ final class RecordingGroup {
             context.writeEvent(new Event.Commit(
                     group,
                     partitionIndex,
+                    Objects.requireNonNull(assignmentTimesNanos.get(commit.getKey())),
                     startNanos,
                     endNanos,
                     commitId,
@@ -138,9 +141,12 @@ final class RecordingGroup {
         }
     }
 
-    private record AssignmentListener(RecordingConsumer member) implements ConsumerRebalanceListener {
+    private record AssignmentListener(
+            RecorderContext context, RecordingConsumer member, Map<TopicPartition, Long> assignmentTimesNanos)
+            implements ConsumerRebalanceListener {
         @Override
         public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+            partitions.forEach(partition -> assignmentTimesNanos.put(partition, context.getTimeNanos()));
             // Without a position, the poll in progress would fail for a partition that has no commit.
             partitions.forEach(partition -> member.getConsumer().seek(partition, 0));
             member.getConsumer().pause(partitions);

@@ -1,6 +1,7 @@
 package io.tierlog.systemtests.history.checker;
 
 import static io.tierlog.systemtests.history.checker.ViolationKind.CHANGED_RECORD;
+import static io.tierlog.systemtests.history.checker.ViolationKind.COMMIT_BY_REPLACED_MEMBER;
 import static io.tierlog.systemtests.history.checker.ViolationKind.CONFLICTING_RECORDS;
 import static io.tierlog.systemtests.history.checker.ViolationKind.EARLIEST_OFFSET_TOO_LOW;
 import static io.tierlog.systemtests.history.checker.ViolationKind.EVICTION_BEFORE_UPLOAD;
@@ -13,6 +14,7 @@ import static io.tierlog.systemtests.history.checker.ViolationKind.NO_PROGRESS;
 import static io.tierlog.systemtests.history.checker.ViolationKind.REORDERED_RECORD;
 import static io.tierlog.systemtests.history.checker.ViolationKind.SKIPPED_OFFSET;
 import static io.tierlog.systemtests.history.checker.ViolationKind.TIERED_OFFSET_TOO_LOW;
+import static io.tierlog.systemtests.history.checker.ViolationKind.UNAUTHORIZED_ACCESS;
 import static io.tierlog.systemtests.history.checker.ViolationKind.UNJUSTIFIED_DELETION;
 import static io.tierlog.systemtests.history.checker.ViolationKind.UNJUSTIFIED_OUT_OF_RANGE;
 import static io.tierlog.systemtests.history.checker.ViolationKind.UNSENT_COMMIT;
@@ -329,6 +331,39 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsCommitByReplacedMember() throws IOException {
+        addMemberCommit(0, 1, null);
+        addMemberCommit(advanceTime(), 2, null);
+        addMemberCommit(0, 3, new Failure("CommitFailedException", false, ""));
+        assertViolations();
+        addMemberCommit(0, 4, null);
+        assertViolations(COMMIT_BY_REPLACED_MEMBER);
+    }
+
+    @Test
+    void acceptsLateReceiptOfObsoleteAssignment() throws IOException {
+        addMemberCommit(0, 1, null);
+        addMemberCommit(advanceTime(), 2, new Failure("CommitFailedException", false, ""));
+        addMemberCommit(0, 3, null);
+        assertViolations();
+    }
+
+    @Test
+    void detectsUnauthorizedAccess() throws IOException {
+        addUnauthorizedCall(new Failure("TopicAuthorizationException", false, ""));
+        addUnauthorizedCall(TIMEOUT);
+        assertViolations();
+        addUnauthorizedCall(null);
+        assertViolations(UNAUTHORIZED_ACCESS);
+    }
+
+    @Test
+    void detectsRefusalOfAuthorizedClient() throws IOException {
+        addFailedSend(new Failure("TopicAuthorizationException", false, ""));
+        assertViolations(NON_RETRIABLE_ERROR);
+    }
+
+    @Test
     void detectsStall() throws IOException {
         timeNanos += HistoryChecker.DEFAULT_MAX_STALL.toNanos();
         assertViolations(NO_PROGRESS);
@@ -392,7 +427,16 @@ class HistoryCheckerTest {
     }
 
     private void addCommit(long offset, Failure failure) {
-        events.add(new Event.Commit("group", 0, advanceTime(), advanceTime(), offset, offset, failure));
+        addMemberCommit(0, offset, failure);
+    }
+
+    private void addMemberCommit(long assignmentNanos, long offset, Failure failure) {
+        events.add(
+                new Event.Commit("group", 0, assignmentNanos, advanceTime(), advanceTime(), offset, offset, failure));
+    }
+
+    private void addUnauthorizedCall(Failure failure) {
+        events.add(new Event.UnauthorizedCall("Fetch", 0, advanceTime(), advanceTime(), failure));
     }
 
     private void addCommitFetch(long offset) {
