@@ -49,6 +49,8 @@ public final class Broker {
     /** Owned by the metadata client's event loop. */
     private boolean registered;
 
+    private volatile MetadataImage latestImage = MetadataImage.EMPTY;
+
     private Broker(NodeEnvironment environment, BrokerConfig config, ObjectStore objectStore) throws IOException {
         this.environment = environment;
         List<EventLoop> loops = IntStream.range(0, config.shardCount())
@@ -121,6 +123,11 @@ public final class Broker {
         return List.copyOf(logServices);
     }
 
+    /** Returns the newest image, which a shard may not have applied yet. */
+    public MetadataImage getImage() {
+        return latestImage;
+    }
+
     public MetadataClient getControllerClient() {
         return metadataClient;
     }
@@ -158,6 +165,7 @@ public final class Broker {
     }
 
     private void distributeImage(MetadataImage image, long brokerEpoch) {
+        latestImage = image;
         if (registered) {
             shards.forEach(shard -> shard.getLoop().execute(() -> shard.applyImage(image, brokerEpoch)));
             return;

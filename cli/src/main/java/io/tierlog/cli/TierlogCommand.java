@@ -4,6 +4,7 @@ import io.tierlog.cli.client.ConsumeCommand;
 import io.tierlog.cli.client.GroupCommand;
 import io.tierlog.cli.client.ProduceCommand;
 import io.tierlog.cli.client.TopicCommand;
+import io.tierlog.cli.client.UserCommand;
 import io.tierlog.cli.cluster.ClusterCommand;
 import io.tierlog.cli.demo.DemoCommand;
 import io.tierlog.cli.node.FormatCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.ScopeType;
             EnableDeletionCommand.class,
             TopicCommand.class,
             GroupCommand.class,
+            UserCommand.class,
             ProduceCommand.class,
             ConsumeCommand.class,
             ControllerCommand.class,

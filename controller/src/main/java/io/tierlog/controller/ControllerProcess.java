@@ -12,6 +12,7 @@ import io.tierlog.controller.raft.MemberReport;
 import io.tierlog.controller.raft.RaftConfig;
 import io.tierlog.controller.raft.RatisConsensusLog;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import java.io.IOException;
@@ -29,7 +30,12 @@ public final class ControllerProcess implements AutoCloseable {
     private ControllerProcess(NodeConfig config) throws IOException {
         RaftConfig raftConfig = createRaftConfig(config);
         this.directoryLock = DirectoryLock.acquire(config.dataDirectory());
-        this.system = SystemEnvironment.create();
+        try {
+            this.system = SystemEnvironment.createForNode(config);
+        } catch (IOException | RuntimeException e) {
+            directoryLock.close();
+            throw e;
+        }
         NodeEnvironment environment = system.getEnvironment();
         this.store = S3ObjectStore.create(config, environment.metrics());
         this.log = new RatisConsensusLog(environment, raftConfig);
@@ -42,7 +48,12 @@ public final class ControllerProcess implements AutoCloseable {
         ControllerProcess process = new ControllerProcess(config);
         try {
             NodeEnvironment environment = process.system.getEnvironment();
-            HttpServer http = HttpServer.start(environment, config);
+            HttpServer http = HttpServer.start(environment, config, process.system.getSecurity());
+            AccessPolicy policy = AccessPolicy.createForNode(process.system.getSecurity());
+            if (policy != null) {
+                http.setAuthorizer((userName, password, host) -> policy.allowsMonitoring(
+                        process.controller.getImage().accessControl(), userName, password, host));
+            }
             ClusterMetrics.registerMetrics(environment.metrics(), process.controller);
             process.controller.start();
             http.setReadinessCheck(process::checkReadiness);

@@ -208,6 +208,13 @@ final class FollowerStream implements ConnectionHandler {
             case PullProtocol.BATCHES -> {
                 boolean startsSegment = received.readBoolean();
                 ByteBuf batches = PullProtocol.readSizedBytes(received);
+                if (batches.readableBytes() > context.logStore().getAppendLimitBytes()) {
+                    throw new CorruptDataException(
+                            "The leader sent sizeBytes=%d of batches, above this broker's limit of %d"
+                                    .formatted(
+                                            batches.readableBytes(),
+                                            context.logStore().getAppendLimitBytes()));
+                }
                 if (follower != null) {
                     if (!context.logStore().hasAppendCapacity(batches.readableBytes())) {
                         received.readerIndex(messageIndex);

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.producer.ProducerTable;
+import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,9 @@ final class PartitionFollower {
     }
 
     void appendBatches(ByteBuf batches, boolean startsSegment) throws CorruptDataException {
+        if (log.getLastEpoch() == LogPosition.NO_EPOCH) {
+            throw new CorruptDataException("Batches precede the first marker of partition=" + log.getPartitionId());
+        }
         if (replica.isOverfilled()) {
             replica.restartRoleLater();
             return;
@@ -93,7 +98,18 @@ final class PartitionFollower {
         replica.truncateLog(position);
     }
 
-    void resetLog(LogPosition position, byte[] producerSnapshot) {
+    void resetLog(LogPosition position, byte[] producerSnapshot) throws CorruptDataException {
+        if (position.endOffset() < 0 || position.epoch() < LogPosition.NO_EPOCH || position.epoch() > leaderEpoch) {
+            throw new CorruptDataException("Cannot reset partition=%s to %s in leaderEpoch=%d"
+                    .formatted(log.getPartitionId(), position, leaderEpoch));
+        }
+        try {
+            // A reset that fails stops the broker, so the snapshot is checked first.
+            ProducerTable.decodeSnapshot(producerSnapshot);
+        } catch (IOException e) {
+            throw new CorruptDataException(
+                    "Cannot reset partition=%s: %s".formatted(log.getPartitionId(), e.getMessage()));
+        }
         LOGGER.debug("Resetting partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
         replica.resetLog(position, producerSnapshot);
     }

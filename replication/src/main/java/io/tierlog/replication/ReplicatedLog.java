@@ -183,6 +183,10 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
         rewindLog(log.truncate(position), this::startRole, failure -> {
             if (failure instanceof IOException) {
                 discardDamagedSegment(position.endOffset() - 1, leaderEpoch);
+            } else if (failure instanceof IllegalArgumentException) {
+                // The leader named an offset inside a batch. The log is unchanged.
+                LOGGER.error("Keeping the log of partition={}: {}", log.getPartitionId(), failure.getMessage());
+                restartRoleLater();
             } else {
                 failFatally(failure);
             }

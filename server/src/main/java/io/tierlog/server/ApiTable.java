@@ -28,6 +28,10 @@ import io.tierlog.server.group.MembershipHandlers;
 import io.tierlog.server.group.OffsetHandlers;
 import io.tierlog.server.produce.InitProducerIdHandler;
 import io.tierlog.server.produce.ProduceExchange;
+import io.tierlog.server.security.AclHandlers;
+import io.tierlog.server.security.CredentialHandlers;
+import io.tierlog.server.security.QuotaHandlers;
+import io.tierlog.server.security.SaslHandlers;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -41,14 +45,17 @@ import org.jspecify.annotations.Nullable;
 final class ApiTable {
     private final Map<ApiKeys, ApiHandler<AbstractRequest>> handlers = new EnumMap<>(ApiKeys.class);
     private final ApiVersionsHandler apiVersionsHandler;
+    private final SaslHandlers saslHandlers;
 
     ApiTable(ShardServices services, GroupCoordinator coordinator) {
+        saslHandlers = new SaslHandlers(services);
         apiVersionsHandler = new ApiVersionsHandler(services, this::listVersions);
         registerHandler(ApiKeys.API_VERSIONS, apiVersionsHandler);
         registerHandler(ApiKeys.METADATA, new MetadataHandler(services));
         registerHandler(ApiKeys.DESCRIBE_CLUSTER, new DescribeClusterHandler(services));
         registerHandler(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, new DescribeTopicPartitionsHandler(services));
         registerGroupHandlers(services, new GroupAccess(coordinator));
+        registerSecurityHandlers(services);
 
         InitProducerIdHandler producerIds = new InitProducerIdHandler(services);
         services.getEventLoop().execute(producerIds::allocateSpareBlock);
@@ -77,8 +84,28 @@ final class ApiTable {
         return version <= apiKey.latestVersion(false) ? handlers.get(apiKey) : null;
     }
 
+    SaslHandlers getSaslHandlers() {
+        return saslHandlers;
+    }
+
     ApiVersionsHandler getApiVersionsHandler() {
         return apiVersionsHandler;
+    }
+
+    private void registerSecurityHandlers(ShardServices services) {
+
+        registerHandler(ApiKeys.SASL_HANDSHAKE, saslHandlers::handleHandshake);
+        registerHandler(ApiKeys.SASL_AUTHENTICATE, saslHandlers::handleAuthenticate);
+        CredentialHandlers credentials = new CredentialHandlers(services);
+        registerHandler(ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS, credentials::describeCredentials);
+        registerHandler(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, credentials::alterCredentials);
+        AclHandlers acls = new AclHandlers(services);
+        registerHandler(ApiKeys.DESCRIBE_ACLS, acls::describeAcls);
+        registerHandler(ApiKeys.CREATE_ACLS, acls::createAcls);
+        registerHandler(ApiKeys.DELETE_ACLS, acls::deleteAcls);
+        QuotaHandlers quotas = new QuotaHandlers(services);
+        registerHandler(ApiKeys.DESCRIBE_CLIENT_QUOTAS, quotas::describeQuotas);
+        registerHandler(ApiKeys.ALTER_CLIENT_QUOTAS, quotas::alterQuotas);
     }
 
     private void registerGroupHandlers(ShardServices services, GroupAccess access) {

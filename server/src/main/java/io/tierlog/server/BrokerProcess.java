@@ -10,9 +10,11 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.system.DirectoryLock;
 import io.tierlog.common.system.SystemEnvironment;
+import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.api.BrokerServices;
+import io.tierlog.server.api.SecurityServices;
 import io.tierlog.server.api.ShardServices;
 import io.tierlog.server.network.ListenerConfig;
 import io.tierlog.server.status.BrokerMonitor;
@@ -76,22 +78,29 @@ public final class BrokerProcess implements AutoCloseable {
 
     private void startComponents(NodeConfig config) throws IOException, InterruptedException {
         resources.push(DirectoryLock.acquire(config.dataDirectory()));
-        SystemEnvironment system = SystemEnvironment.create();
+        SystemEnvironment system = SystemEnvironment.createForNode(config);
         NodeEnvironment environment = system.getEnvironment();
         ObjectStore store = S3ObjectStore.create(config, environment.metrics());
         // The threads stop first, so that nothing calls a closed store.
         resources.push(store);
         resources.push(system);
 
-        HttpServer http = HttpServer.start(environment, config);
+        HttpServer http = HttpServer.start(environment, config, system.getSecurity());
+        SecurityServices security = SecurityServices.create(environment, system.getSecurity());
         DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
         Broker broker = Broker.start(
                 environment, BrokerConfig.fromNodeConfig(config), store, List.of(descriptionExchange.getService()));
         http.setReadinessCheck(() -> Optional.of("the broker waits for its registration with an active controller"));
+        AccessPolicy policy = security.listener().policy();
+        if (policy != null) {
+            http.setAuthorizer((userName, password, host) ->
+                    policy.allowsMonitoring(broker.getImage().accessControl(), userName, password, host));
+        }
         waitUntilReady(broker, config);
         BrokerServices services = new BrokerServices(
                 environment,
                 config,
+                security,
                 broker.getControllerClient(),
                 broker.getTiering()::getStatus,
                 broker.getTiering().getVerifier(),

@@ -28,6 +28,11 @@ public final class KafkaServer {
                         logService.getEventLoop(),
                         new RequestDispatcher(new ShardServices(broker, logService), coordinator)))
                 .toList();
-        return KafkaListener.start(broker.environment(), config, broker.config().listenAddress(), shards);
+        return KafkaListener.start(
+                broker.environment(),
+                config,
+                broker.security().listener(),
+                broker.config().listenAddress(),
+                shards);
     }
 }

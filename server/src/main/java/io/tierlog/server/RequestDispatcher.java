@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.FutureExchange;
@@ -16,7 +17,9 @@ import io.tierlog.server.network.ResponseWriter;
 import io.tierlog.server.operator.OperatorHandler;
 import io.tierlog.server.operator.OperatorProtocol;
 import io.tierlog.server.produce.ProduceExchange;
+import io.tierlog.server.security.AccessRules;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -27,6 +30,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
 
 /** Passes each request of one shard to its handler. Every request of every connection goes through {@link #parseRequest}. */
 final class RequestDispatcher implements RequestProcessor {
@@ -42,18 +46,26 @@ final class RequestDispatcher implements RequestProcessor {
 
     @Override
     public Exchange parseRequest(ClientConnection connection, ByteBuf frame) {
+        if (connection.getSession().expectsRawMessage()) {
+            return apiTable.getSaslHandlers().parseRawMessage(connection, ByteBufUtil.getBytes(frame));
+        }
         short apiKeyId = frame.getShort(frame.readerIndex());
+        // This throws for an unauthenticated client, before anything else of its request is parsed.
+        Permissions permissions = AccessRules.isLoginRequest(apiKeyId)
+                ? null
+                : connection.getSession().getPermissions(services.getImage().accessControl());
         if (apiKeyId == ApiKeys.PRODUCE.id) {
-            return new ProduceExchange(services, connection, frame);
+            return new ProduceExchange(services, connection, Objects.requireNonNull(permissions), frame);
         }
         // Parsed messages may refer to their buffer, and outlive the frame.
         ByteBuffer request = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
         return apiKeyId == OperatorProtocol.API_KEY
-                ? operatorHandler.parseRequest(connection, request)
-                : parseKafkaRequest(connection, request);
+                ? operatorHandler.parseRequest(connection, Objects.requireNonNull(permissions), request)
+                : parseKafkaRequest(connection, permissions, request);
     }
 
-    private Exchange parseKafkaRequest(ClientConnection connection, ByteBuffer buffer) {
+    private Exchange parseKafkaRequest(
+            ClientConnection connection, @Nullable Permissions permissions, ByteBuffer buffer) {
         RequestHeader header = RequestHeader.parse(buffer);
         ApiKeys apiKey = header.apiKey();
         short version = header.apiVersion();
@@ -73,8 +85,13 @@ final class RequestDispatcher implements RequestProcessor {
                 services.getEventLoop(),
                 header.correlationId(),
                 apiKey.responseHeaderVersion(version) >= 1,
-                () -> handler.handleRequest(new RequestContext(header, connection), request)
-                        .thenApply(response -> createBody(response, version)),
+                () -> {
+                    if (permissions != null && services.requiresAuthentication()) {
+                        AccessRules.authorizeRequest(permissions, apiKey);
+                    }
+                    return handler.handleRequest(new RequestContext(header, connection, permissions), request)
+                            .thenApply(response -> createBody(response, version));
+                },
                 refusal -> createBody(createErrorResponse(request, refusal), version));
     }
 

@@ -24,7 +24,7 @@ final class ProcessNetwork implements Network {
         SimulatedEventLoop simulatedLoop = (SimulatedEventLoop) loop;
         simulatedLoop.checkCurrentThread("Network.connect");
         process.checkAlive();
-        SimulatedConnection client = new SimulatedConnection(network, simulatedLoop, handler);
+        SimulatedConnection client = new SimulatedConnection(network, simulatedLoop, address, handler);
         long deadlineNanos = network.simulation.getNowNanos() + CONNECT_TIMEOUT.toNanos();
         network.simulation.scheduleAt(
                 network.drawArrivalNanos(),

@@ -3,6 +3,7 @@ package io.tierlog.simulatedio;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tierlog.common.Endpoint;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.Network;
@@ -16,6 +17,7 @@ final class SimulatedConnection implements Connection {
     private final SimulatedNetwork network;
     private final SimulatedEventLoop loop;
     private final SimulatedNode node;
+    private final Endpoint listenerAddress;
     private final Runnable arrivalTask = this::handleArrival;
     /** The frames that the peer has sent and the handler has not received. */
     private final ArrayDeque<byte[]> inboundFrames = new ArrayDeque<>();
@@ -35,7 +37,12 @@ final class SimulatedConnection implements Connection {
     /** Whether the peer sent a frame after this end went silent; the restarted host answers it with a reset. */
     private boolean hasUnacknowledgedFrame;
 
-    SimulatedConnection(SimulatedNetwork network, SimulatedEventLoop loop, @Nullable ConnectionHandler handler) {
+    SimulatedConnection(
+            SimulatedNetwork network,
+            SimulatedEventLoop loop,
+            Endpoint listenerAddress,
+            @Nullable ConnectionHandler handler) {
+        this.listenerAddress = listenerAddress;
         this.network = network;
         this.loop = loop;
         this.node = loop.process.node;
@@ -46,7 +53,7 @@ final class SimulatedConnection implements Connection {
     @Override
     public void send(ByteBuf frame) {
         loop.checkCurrentThread("Connection.send");
-        byte[] content = ByteBufUtil.getBytes(frame);
+        byte[] content = network.frameFilter.apply(listenerAddress, ByteBufUtil.getBytes(frame));
         frame.release();
         if (isClosed || isReset) {
             return;
@@ -77,7 +84,8 @@ final class SimulatedConnection implements Connection {
         if (isClosed || isReset) {
             return;
         }
-        SimulatedConnection server = new SimulatedConnection(network, (SimulatedEventLoop) service.loop(), null);
+        SimulatedConnection server =
+                new SimulatedConnection(network, (SimulatedEventLoop) service.loop(), listenerAddress, null);
         peer = server;
         server.peer = this;
         server.lastArrivalNanos = network.drawArrivalNanos();

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,6 +28,7 @@ public final class SimulatedNetwork {
 
     long sentFrameCount;
     long sentBytes;
+    BiFunction<Endpoint, byte[], byte[]> frameFilter = (_, frame) -> frame;
     private final BitSet blockedLinks = new BitSet();
     private LatencyRange latency = new LatencyRange(50_000, 500_000);
 
@@ -38,6 +40,11 @@ public final class SimulatedNetwork {
     /** Sets the one-way delay; the default is 50 to 500 microseconds. */
     public void setLatency(Duration minimum, Duration maximum) {
         latency = new LatencyRange(minimum, maximum);
+    }
+
+    /** Replaces each frame, in both directions, by what {@code filter} returns for the listener's address and the frame. */
+    public void setFrameFilter(BiFunction<Endpoint, byte[], byte[]> filter) {
+        frameFilter = filter;
     }
 
     /** Blocks the frames from {@code source} to {@code target}, and new connections in both directions. */

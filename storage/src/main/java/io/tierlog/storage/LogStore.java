@@ -18,6 +18,9 @@ public interface LogStore {
      */
     boolean hasAppendCapacity(int sizeBytes);
 
+    /** Returns the largest size that {@link #hasAppendCapacity} accepts. */
+    int getAppendLimitBytes();
+
     /** Runs {@code task} once, when space has been freed after {@link #hasAppendCapacity} returned false. */
     void runWhenSpaceIsFreed(Runnable task);
 

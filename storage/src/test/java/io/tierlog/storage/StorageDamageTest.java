@@ -10,12 +10,16 @@ import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.Disk;
+import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.storage.batch.RecordBatches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -214,7 +218,9 @@ class StorageDamageTest {
         FuzzRunner.runSeeds(300, seed -> {
             SplittableRandom random = new SplittableRandom(seed);
             fixture = new SimulatedStorage();
-            List<ByteBuf> batches = appendRandomBatches(random);
+            List<Map<Path, byte[]>> walContents = new ArrayList<>();
+            List<ByteBuf> batches = appendRandomBatches(random, walContents);
+            Map<Path, List<Long>> corruptedPositions = new HashMap<>();
             fixture.node.crash();
             for (int count = random.nextInt(1, 6); count > 0; count--) {
                 List<Path> paths = fixture.disk.listFiles();
@@ -224,12 +230,24 @@ class StorageDamageTest {
                     fixture.disk.truncateFile(path, position);
                 } else {
                     fixture.disk.corruptFile(path, position);
+                    corruptedPositions
+                            .computeIfAbsent(path, _ -> new ArrayList<>())
+                            .add(position);
                 }
             }
             fixture.restartNode();
             if (!fixture.storage.isDamaged()) {
-                // Corruption of the last frame looks like a torn write.
-                assertThat(fixture.log.getEndOffset()).isGreaterThanOrEqualTo(batches.size() - 1L);
+                // Corruption of the last frame looks like a torn write, and so does that of all of the last frames.
+                for (long offset = fixture.log.getEndOffset(); offset < batches.size() - 1; offset++) {
+                    for (long lostOffset : List.of(offset, offset + 1)) {
+                        assertThat(isFrameCorrupted(
+                                        walContents.get((int) lostOffset),
+                                        walContents.get((int) lostOffset + 1),
+                                        corruptedPositions))
+                                .as("the frame of the lost offset=%d is corrupted", lostOffset)
+                                .isTrue();
+                    }
+                }
             }
             for (int offset = 0; offset < fixture.log.getEndOffset(); offset++) {
                 LocalSegment segment = fixture.log.findSegment(offset);
@@ -243,8 +261,39 @@ class StorageDamageTest {
         });
     }
 
-    private List<ByteBuf> appendRandomBatches(RandomGenerator random) {
+    /** Returns whether a corrupted position lies in a block that differs between the two states of the WAL. */
+    private static boolean isFrameCorrupted(
+            Map<Path, byte[]> before, Map<Path, byte[]> after, Map<Path, List<Long>> corruptedPositions) {
+        return after.keySet().stream()
+                .anyMatch(path -> corruptedPositions.getOrDefault(path, List.of()).stream()
+                        .anyMatch(position -> {
+                            int start = (int) (position - position % Disk.BLOCK_SIZE);
+                            byte[] previous = before.getOrDefault(path, new byte[after.get(path).length]);
+                            return !Arrays.equals(
+                                    previous,
+                                    start,
+                                    start + Disk.BLOCK_SIZE,
+                                    after.get(path),
+                                    start,
+                                    start + Disk.BLOCK_SIZE);
+                        }));
+    }
+
+    private Map<Path, byte[]> readWalFiles() throws IOException {
+        Map<Path, byte[]> contents = new HashMap<>();
+        for (Path path : fixture.disk.listFiles()) {
+            if (path.toString().endsWith(".wal")) {
+                contents.put(path, fixture.disk.getFileAccess().readFile(path));
+            }
+        }
+        return contents;
+    }
+
+    /** Adds the state of the WAL before each batch, and after the last one, to {@code walContents}. */
+    private List<ByteBuf> appendRandomBatches(RandomGenerator random, List<Map<Path, byte[]>> walContents)
+            throws IOException {
         List<ByteBuf> batches = new ArrayList<>();
+        walContents.add(readWalFiles());
         for (int offset = 0; offset < 40; offset++) {
             if (random.nextInt(8) == 0) {
                 fixture.log.closeSegment();
@@ -253,6 +302,7 @@ class StorageDamageTest {
             fixture.appendSynced(batch);
             RecordBatches.assignPosition(batch, 0, offset, 1);
             batches.add(batch);
+            walContents.add(readWalFiles());
         }
         return batches;
     }

@@ -8,6 +8,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.simulatedio.PowerLossMode;
 import io.tierlog.simulatedio.ProcessTerminatedError;
 import io.tierlog.simulatedio.SimulatedNode;

@@ -143,10 +143,10 @@ final class FleetConnection {
                     @Override
                     protected void initChannel(Channel created) {
                         created.pipeline()
-                                .addLast(
-                                        new LengthFieldBasedFrameDecoder(
-                                                FleetProtocol.MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-                                        new ResponseHandler());
+                                .addLast(new LengthFieldBasedFrameDecoder(
+                                        FleetProtocol.MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
+                        shard.security.secureChannel(created, Objects.requireNonNull(address));
+                        created.pipeline().addLast(new ResponseHandler());
                     }
                 })
                 .connect(address);

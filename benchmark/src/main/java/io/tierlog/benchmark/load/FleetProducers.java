@@ -26,16 +26,13 @@ final class FleetProducers implements Producers {
 
     FleetProducers(LoadContext context, int[] ownedKeys) {
         Map<String, Object> properties = context.config.getClientProperties();
-        String securityProtocol = String.valueOf(properties.getOrDefault("security.protocol", "PLAINTEXT"));
-        if (!securityProtocol.strip().equalsIgnoreCase("PLAINTEXT")) {
-            throw new IllegalArgumentException("Fleet connections do not support security.protocol=" + securityProtocol
-                    + "; use the gateway workload");
-        }
+        FleetSecurity security = new FleetSecurity(properties);
         int requestTimeoutMs = Integer.parseInt(String.valueOf(properties.getOrDefault("request.timeout.ms", 30_000))
                 .strip());
         long metadataMaxAgeMs = Long.parseLong(String.valueOf(properties.getOrDefault("metadata.max.age.ms", 300_000))
                 .strip());
-        LeaderTable leaders = new LeaderTable(context.config.getBootstrapServers(), context.config.getTopic());
+        LeaderTable leaders =
+                new LeaderTable(context.config.getBootstrapServers(), context.config.getTopic(), security);
         metadataThread =
                 context.violations.startThread("fleet-metadata", () -> leaders.runRefreshLoop(metadataMaxAgeMs));
 
@@ -57,7 +54,7 @@ final class FleetProducers implements Producers {
                     .group(eventLoops.next())
                     .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                     .option(ChannelOption.TCP_NODELAY, true);
-            FleetShard shard = new FleetShard(context, leaders, bootstrap, requestTimeoutMs, keyIndexes);
+            FleetShard shard = new FleetShard(context, leaders, security, bootstrap, requestTimeoutMs, keyIndexes);
             shards.add(shard);
             shard.startTimers();
         }

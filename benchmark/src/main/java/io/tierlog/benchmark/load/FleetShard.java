@@ -19,6 +19,7 @@ final class FleetShard {
 
     final LoadContext context;
     final LeaderTable leaders;
+    final FleetSecurity security;
     final Bootstrap bootstrap;
     final EventLoop eventLoop;
     final int requestTimeoutMs;
@@ -32,9 +33,16 @@ final class FleetShard {
     private volatile double batchSizeRatio = 1;
     private volatile boolean ready;
 
-    FleetShard(LoadContext context, LeaderTable leaders, Bootstrap bootstrap, int requestTimeoutMs, int[] keyIndexes) {
+    FleetShard(
+            LoadContext context,
+            LeaderTable leaders,
+            FleetSecurity security,
+            Bootstrap bootstrap,
+            int requestTimeoutMs,
+            int[] keyIndexes) {
         this.context = context;
         this.leaders = leaders;
+        this.security = security;
         this.bootstrap = bootstrap;
         this.requestTimeoutMs = requestTimeoutMs;
         eventLoop = bootstrap.config().group().next();

@@ -29,13 +29,15 @@ final class LeaderTable {
     record Leader(int epoch, InetSocketAddress address) {}
 
     private final String topic;
+    private final FleetSecurity security;
     private final List<InetSocketAddress> bootstrapAddresses;
     private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
     private final Semaphore refreshRequests = new Semaphore(0);
     private volatile Uuid topicId = Uuid.ZERO_UUID;
 
-    LeaderTable(String bootstrapServers, String topic) {
+    LeaderTable(String bootstrapServers, String topic, FleetSecurity security) {
         this.topic = topic;
+        this.security = security;
         bootstrapAddresses = Arrays.stream(bootstrapServers.split(","))
                 .map(String::strip)
                 .map(server -> new InetSocketAddress(Utils.getHost(server), Utils.getPort(server)))
@@ -75,7 +77,7 @@ final class LeaderTable {
                         .toList();
                 InetSocketAddress address = addresses.get(attempt % addresses.size());
                 try {
-                    applyMetadata(MetadataProbe.fetchMetadata(address, topic));
+                    applyMetadata(MetadataProbe.fetchMetadata(address, topic, security));
                 } catch (IOException e) {
                     LOG.debug("Metadata request to {} failed", address, e);
                     requestRefresh();

@@ -2,8 +2,12 @@ package io.tierlog.cli.cluster;
 
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.config.SecurityConfig;
+import io.tierlog.common.security.ClientSettings;
+import io.tierlog.common.security.PrivateFiles;
 import io.tierlog.common.system.ParallelCalls;
 import io.tierlog.controller.ControllerProcess;
+import io.tierlog.server.operator.OperatorClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -40,6 +44,24 @@ public final class ClusterDirectory {
 
     public NodeDirectory getNode(NodeName name) {
         return new NodeDirectory(name, path.resolve(name.toString()));
+    }
+
+    /** Returns the Kafka client settings of the built-in super user, from the configuration of the first broker that has one. */
+    public Map<String, Object> createClientProperties() throws IOException {
+        SecurityConfig security = readLayout().listNodes(NodeName.Kind.BROKER).stream()
+                .map(broker -> getNode(broker).getConfigFile())
+                .filter(Files::exists)
+                .findFirst()
+                .map(file -> NodeConfig.load(file).security())
+                .orElse(SecurityConfig.DISABLED);
+        return new HashMap<>(ClientSettings.createForNode(security));
+    }
+
+    /** Returns an operator client that acts as the built-in super user. */
+    OperatorClient createOperatorClient(int requestTimeoutMs) throws IOException {
+        Map<String, Object> properties = createClientProperties();
+        properties.put("request.timeout.ms", requestTimeoutMs);
+        return new OperatorClient(readLayout().getBootstrapServers(), properties);
     }
 
     public ClusterLayout readLayout() throws IOException {
@@ -80,6 +102,10 @@ public final class ClusterDirectory {
                     ControllerProcess.format(NodeConfig.load(getNode(controller).getConfigFile()));
                     return controller;
                 });
+            }
+            if (layout.s3Endpoint() == null) {
+                // The bucket holds the users' records, and their credentials in the metadata snapshots.
+                PrivateFiles.restrictDirectory(Files.createDirectories(getObjectStoreDirectory()));
             }
             NodeDirectory.writeFileAtomically(getLayoutFile(path), layout.encodeJson());
         }

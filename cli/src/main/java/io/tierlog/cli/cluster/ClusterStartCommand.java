@@ -7,12 +7,14 @@ import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.security.NodeSecurity;
 import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3Config;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -107,7 +109,11 @@ final class ClusterStartCommand extends BaseCommand {
     protected void runCommand() throws IOException, InterruptedException {
         boolean newCluster = !ClusterDirectory.containsCluster(path);
         ClusterLayout layout = resolveLayout(newCluster ? null : new ClusterDirectory(path).readLayout());
-        checkSettings(layout);
+        // A node has another working directory.
+        settings.replaceAll((key, value) -> key.endsWith(".file") && !value.isBlank()
+                ? Path.of(value.strip()).toAbsolutePath().toString()
+                : value);
+        checkSettings(layout, newCluster);
         if (newCluster) {
             checkNewCluster(layout);
         }
@@ -190,16 +196,21 @@ final class ClusterStartCommand extends BaseCommand {
                 "%s is %s, but the cluster in %s was created with %s".formatted(option, value, path, savedValue));
     }
 
-    private void checkSettings(ClusterLayout layout) {
+    private void checkSettings(ClusterLayout layout, boolean newCluster) throws IOException {
         settings.keySet()
                 .forEach(key -> checkUsage(
                         !RESERVED_SETTINGS.contains(key),
                         "--set cannot change " + key + ", which the launcher assigns"));
         Map<String, String> nodeSettings = layout.createNodeSettings(NodeName.nameBroker(1));
         nodeSettings.put("data.directory", path.toString());
+        NodeDirectory savedNode = newCluster ? null : new ClusterDirectory(path).getNode(NodeName.nameBroker(1));
+        if (savedNode != null && Files.exists(savedNode.getConfigFile())) {
+            // Some settings are valid only together with saved ones.
+            savedNode.readConfig().forEach((key, value) -> nodeSettings.putIfAbsent((String) key, (String) value));
+        }
         nodeSettings.putAll(settings);
         try {
-            NodeConfig.parse(nodeSettings);
+            NodeSecurity.load(NodeConfig.parse(nodeSettings).security());
         } catch (ConfigException invalid) {
             throw createUsageError(FailureMessages.describeFailure(invalid));
         }

@@ -43,7 +43,7 @@ public final class ClusterStarter {
         this.layout = directory.readLayout();
         this.environment = createNodeEnvironment(layout, environment);
         this.messageSink = messageSink;
-        client = new OperatorClient(layout.getBootstrapServers(), Map.of("request.timeout.ms", PROBE_TIMEOUT_MS));
+        client = directory.createOperatorClient(PROBE_TIMEOUT_MS);
     }
 
     /** Starts those of {@code nodes} that are not running, without waiting for them. */

@@ -6,12 +6,11 @@ import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.cli.support.Polling;
 import io.tierlog.common.RequestException;
-import io.tierlog.server.operator.OperatorClient;
+import io.tierlog.common.config.ConfigException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Stops the nodes of a local cluster. */
@@ -49,11 +48,10 @@ public final class ClusterStopper {
                     && !directory.getNode(NodeName.STORE).isRunning()) {
                 throw new CommandException("the local store is stopped");
             }
-            var client =
-                    new OperatorClient(layout.getBootstrapServers(), Map.of("request.timeout.ms", REQUEST_TIMEOUT_MS));
+            var client = directory.createOperatorClient(REQUEST_TIMEOUT_MS);
             new ClusterFlusher(client, null, true).flushPartitions(timeout);
             return true;
-        } catch (CommandException | IOException | RequestException failure) {
+        } catch (CommandException | ConfigException | IOException | RequestException failure) {
             messageSink.accept("Could not flush: %s%nRecords that are not uploaded exist only on the brokers' disks."
                     .formatted(FailureMessages.describeFailure(failure)));
             return false;

@@ -4,6 +4,7 @@ import io.tierlog.cli.node.ConfigOption;
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.security.NodeSecurity;
 import io.tierlog.common.system.SystemEnvironment;
 import io.tierlog.controller.raft.MemberReport;
 import io.tierlog.controller.raft.QuorumClient;
@@ -52,7 +53,10 @@ public final class ControllerCommand {
                     : controllers.stream()
                             .map(text -> parseAddress(text.substring(text.indexOf('@') + 1)))
                             .toList();
-            try (SystemEnvironment system = SystemEnvironment.create()) {
+            NodeSecurity security = configOption.hasFile()
+                    ? NodeSecurity.load(configOption.loadConfig().security())
+                    : NodeSecurity.DISABLED;
+            try (SystemEnvironment system = SystemEnvironment.create(security)) {
                 runWithQuorum(new QuorumClient(system.getEnvironment(), addresses));
             }
         }

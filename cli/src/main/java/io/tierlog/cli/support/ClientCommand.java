@@ -1,6 +1,8 @@
 package io.tierlog.cli.support;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.security.ClientSettings;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
@@ -33,6 +35,14 @@ public abstract class ClientCommand extends BaseCommand {
     @Nullable
     Path commandConfigFile;
 
+    @Option(
+            names = "--node-config",
+            order = 92,
+            paramLabel = "FILE",
+            description = "A node's properties file: log in as the built-in super user, with the node's secret.")
+    @Nullable
+    Path nodeConfigFile;
+
     /** Returns a modifiable map of the settings that every Kafka client of this command shares. */
     protected final Map<String, Object> createClientProperties() throws IOException {
         for (String address : bootstrapServers.split(",", -1)) {
@@ -42,6 +52,10 @@ public abstract class ClientCommand extends BaseCommand {
                             + "'");
         }
         Map<String, Object> properties = new HashMap<>();
+        if (nodeConfigFile != null) {
+            properties.putAll(ClientSettings.createForNode(
+                    NodeConfig.load(nodeConfigFile, System.getenv()).security()));
+        }
         if (commandConfigFile != null) {
             properties.putAll(Utils.propsToStringMap(Utils.loadProps(commandConfigFile.toString())));
         }

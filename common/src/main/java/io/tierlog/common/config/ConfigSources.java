@@ -53,7 +53,7 @@ final class ConfigSources {
     }
 
     static ConfigException createUnknownSettingException(String name, String value, Collection<String> knownNames) {
-        boolean isSecret = name.matches("(?i).*(secret|password|token|key|credential).*");
+        boolean isSecret = name.matches("(?i).*(secret|password|token|key|credential|jaas).*");
         return new ConfigException("Unknown setting %s=%s; the settings are %s"
                 .formatted(name, isSecret ? "(hidden)" : value.strip(), String.join(", ", knownNames)));
     }

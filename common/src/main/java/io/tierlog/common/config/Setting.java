@@ -22,7 +22,10 @@ record Setting<T>(String key, Function<String, T> parser) {
             }
             return value.isEmpty() ? Optional.empty() : Optional.of(parser.apply(value));
         } catch (IllegalArgumentException e) {
-            throw new ConfigException("Invalid setting %s=%s: %s".formatted(key, value, e.getMessage()), e);
+            // Neither the message nor a cause may repeat the credentials in a URL.
+            throw new ConfigException("Invalid setting %s=%s: %s"
+                    .formatted(key, value, e.getMessage())
+                    .replaceAll("://\\S*@", "://(hidden)@"));
         }
     }
 

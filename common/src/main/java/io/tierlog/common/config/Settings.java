@@ -5,6 +5,7 @@ import io.tierlog.common.config.NodeConfig.Role;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
@@ -14,8 +15,7 @@ import java.util.TreeMap;
 final class Settings {
     static final Setting<Role> ROLE = new Setting<>("role", Settings::parseRole);
     static final Setting<Integer> NODE_ID = createIntegerSetting("node.id", Integer.MAX_VALUE);
-    static final Setting<Path> DATA_DIRECTORY =
-            new Setting<>("data.directory", value -> Path.of(value).toAbsolutePath());
+    static final Setting<Path> DATA_DIRECTORY = createPathSetting("data.directory");
     static final Setting<SortedMap<Integer, Endpoint>> CONTROLLERS =
             new Setting<>("controllers", Settings::parseControllers);
     static final Setting<Endpoint> LISTEN_ADDRESS = new Setting<>("listen.address", Endpoint::parse);
@@ -45,6 +45,14 @@ final class Settings {
             "scrub.interval.ms",
             value -> Duration.ofMillis(
                     parsePositiveNumber(value, Duration.ofDays(3650).toMillis())));
+    static final Setting<Path> CLUSTER_SECRET_FILE = createPathSetting("cluster.secret.file");
+    static final Setting<List<String>> SUPER_USERS = new Setting<>("super.users", Settings::parsePrincipals);
+    static final Setting<Path> TLS_CERTIFICATE_FILE = createPathSetting("tls.certificate.file");
+    static final Setting<Path> TLS_KEY_FILE = createPathSetting("tls.key.file");
+    static final Setting<Path> TLS_CLIENT_CA_FILE = createPathSetting("tls.client.ca.file");
+    static final Setting<Boolean> TLS_BETWEEN_NODES = new Setting<>("tls.between.nodes", Settings::parseBoolean);
+    static final Setting<Boolean> ALLOW_UNAUTHENTICATED =
+            new Setting<>("allow.unauthenticated", Settings::parseBoolean);
 
     static final List<Setting<?>> ALL = List.of(
             ROLE,
@@ -55,6 +63,13 @@ final class Settings {
             ADVERTISED_HOST,
             REPLICATION_PORT,
             HTTP_PORT,
+            CLUSTER_SECRET_FILE,
+            SUPER_USERS,
+            TLS_CERTIFICATE_FILE,
+            TLS_KEY_FILE,
+            TLS_CLIENT_CA_FILE,
+            TLS_BETWEEN_NODES,
+            ALLOW_UNAUTHENTICATED,
             RACK,
             STORE_BUCKET,
             STORE_ENDPOINT,
@@ -92,6 +107,28 @@ final class Settings {
             throw new IllegalArgumentException(expectation);
         }
         return number;
+    }
+
+    private static Setting<Path> createPathSetting(String key) {
+        return new Setting<>(key, value -> Path.of(value).toAbsolutePath());
+    }
+
+    private static boolean parseBoolean(String value) {
+        return switch (value.toLowerCase(Locale.ROOT)) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new IllegalArgumentException("expected true or false");
+        };
+    }
+
+    /** The separator is a semicolon, because the subject of a certificate contains commas. */
+    private static List<String> parsePrincipals(String value) {
+        List<String> principals =
+                Arrays.stream(value.split(";")).map(String::strip).toList();
+        if (!principals.stream().allMatch(principal -> principal.matches("User:(?!.*User:).+"))) {
+            throw new IllegalArgumentException("expected User:name, or several of them separated by semicolons");
+        }
+        return principals;
     }
 
     private static Role parseRole(String value) {
@@ -135,6 +172,10 @@ final class Settings {
         String scheme = String.valueOf(endpoint.getScheme()).toLowerCase(Locale.ROOT);
         if (!(scheme.equals("http") || scheme.equals("https")) || endpoint.getHost() == null) {
             throw new IllegalArgumentException("expected a URL such as https://host:port");
+        }
+        if (endpoint.getUserInfo() != null) {
+            throw new IllegalArgumentException(
+                    "a URL cannot hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
         }
         return URI.create(scheme + value.substring(scheme.length()));
     }

@@ -13,6 +13,8 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.security.NodeSecurity;
+import io.tierlog.common.security.TlsIdentitySource;
 import io.tierlog.common.system.NettyEventLoop;
 import io.tierlog.common.system.NettyTransport;
 import java.io.IOException;
@@ -42,14 +44,22 @@ public final class HttpServer {
         CompletableFuture<HttpContent> createContent();
     }
 
+    /** Decides whether a client may read the routes other than the probes. Called on the server's event loop. */
+    public interface Authorizer {
+        boolean allowsUser(String userName, String password, String host);
+    }
+
     private final EventLoop loop;
+    private final NodeSecurity security;
+    private volatile Authorizer authorizer = (_, _, _) -> false;
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private volatile Supplier<Optional<String>> readinessCheck = () -> Optional.of("the node is starting");
 
     /** Owned by the event loop. */
     private int connectionCount;
 
-    private HttpServer(NodeEnvironment environment) {
+    private HttpServer(NodeEnvironment environment, NodeSecurity security) {
+        this.security = security;
         this.loop = environment.threads().createEventLoop("http");
         addRoute(
                 "/metrics",
@@ -74,8 +84,9 @@ public final class HttpServer {
     }
 
     /** Listens on {@code http.port}. The node is not ready until {@link #setReadinessCheck} says so. */
-    public static HttpServer start(NodeEnvironment environment, NodeConfig config) throws IOException {
-        HttpServer server = new HttpServer(environment);
+    public static HttpServer start(NodeEnvironment environment, NodeConfig config, NodeSecurity security)
+            throws IOException {
+        HttpServer server = new HttpServer(environment, security);
         ChannelFuture binding = new ServerBootstrap()
                 .group(NettyEventLoop.unwrap(server.loop))
                 .channelFactory(NettyTransport.SERVER_CHANNEL_FACTORY)
@@ -112,6 +123,11 @@ public final class HttpServer {
         readinessCheck = check;
     }
 
+    /** Sets who may log in to a node that authenticates. Until then, nobody may. */
+    public void setAuthorizer(Authorizer newAuthorizer) {
+        authorizer = newAuthorizer;
+    }
+
     private void initializeChannel(Channel channel) {
         if (connectionCount >= MAX_CONNECTIONS) {
             channel.close();
@@ -124,12 +140,19 @@ public final class HttpServer {
             connectionCount--;
             timeout.cancel(false);
         });
+        TlsIdentitySource tls = security.tls();
+        if (tls != null) {
+            channel.pipeline().addLast(tls.getIdentity().acceptContext().newHandler(channel.alloc()));
+        }
         // No route takes a request body.
         channel.pipeline()
                 .addLast(
                         new HttpServerCodec(),
                         new HttpContentCompressor(StandardCompressionOptions.gzip()),
-                        new HttpObjectAggregator(0),
-                        new RouteHandler(routes));
+                        new HttpObjectAggregator(0));
+        if (security.secret() != null) {
+            channel.pipeline().addLast(new AuthenticationHandler(authorizer, tls != null));
+        }
+        channel.pipeline().addLast(new RouteHandler(routes));
     }
 }

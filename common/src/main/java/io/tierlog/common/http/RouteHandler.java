@@ -73,7 +73,7 @@ final class RouteHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         return CompletableFuture.completedFuture(HttpContent.createText(status, message));
     }
 
-    private static FullHttpResponse createResponse(HttpContent content) {
+    static FullHttpResponse createResponse(HttpContent content) {
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, content.status(), Unpooled.wrappedBuffer(content.body()));
         response.headers()

@@ -1,11 +1,13 @@
 package io.tierlog.common.system;
 
+import io.tierlog.common.security.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.slf4j.LoggerFactory;
 
 /** The exclusive use of a data directory. The operating system releases it when the process ends. */
 public final class DirectoryLock implements Closeable {
@@ -17,9 +19,10 @@ public final class DirectoryLock implements Closeable {
         this.channel = channel;
     }
 
-    /** Creates {@code directory} if needed and locks it, or throws if another node has locked it. */
+    /** Creates {@code directory} if needed, makes it private and locks it, or throws if another node has locked it. */
     public static DirectoryLock acquire(Path directory) throws IOException {
         new FileSystemDisk().createDirectoriesDurably(directory);
+        restrictAccess(directory);
         FileChannel channel =
                 FileChannel.open(directory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
@@ -30,6 +33,16 @@ public final class DirectoryLock implements Closeable {
         } catch (OverlappingFileLockException e) {
             channel.close();
             throw new IOException("Another node is using data.directory=" + directory, e);
+        }
+    }
+
+    /** The directory holds users' records or their credentials. A mount point may belong to another user. */
+    private static void restrictAccess(Path directory) {
+        try {
+            PrivateFiles.restrictDirectory(directory);
+        } catch (IOException e) {
+            LoggerFactory.getLogger(DirectoryLock.class)
+                    .warn("Cannot make data.directory={} private to its owner: {}", directory, e.toString());
         }
     }
 

@@ -5,44 +5,47 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.util.concurrent.Future;
 import io.tierlog.common.io.Network;
+import io.tierlog.common.security.ClusterSecret;
+import io.tierlog.common.security.NodeSecurity;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads the handshake of an accepted channel (magic, protocol version and service index, each a 32-bit big-endian
- * integer), and then moves the channel to the event loop of that service.
+ * integer), and then moves the channel to the event loop of that service, where the peer authenticates.
  */
 final class HandshakeHandler extends ChannelInboundHandlerAdapter {
-    static final int MAGIC = 0x544C4E50;
+
     static final int PROTOCOL_VERSION = 1;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HandshakeHandler.class);
     private static final int HANDSHAKE_BYTES = 3 * Integer.BYTES;
-    private static final long TIMEOUT_SECONDS = 10;
 
     private final List<Network.Service> services;
     private final ReceiveBufferAllocator receiveAllocator = new ReceiveBufferAllocator();
     private final ByteBuf handshake;
-    private final Future<?> timeout;
+    private final NodeSecurity security;
+    private final PendingChannels pendingChannels;
     private boolean isComplete;
 
-    HandshakeHandler(Channel channel, List<Network.Service> services) {
+    HandshakeHandler(
+            Channel channel, List<Network.Service> services, NodeSecurity security, PendingChannels pendingChannels) {
         this.services = services;
+        this.security = security;
+        this.pendingChannels = pendingChannels;
         this.handshake = channel.alloc().ioBuffer(HANDSHAKE_BYTES, HANDSHAKE_BYTES);
-        this.timeout = channel.eventLoop().schedule(() -> channel.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        pendingChannels.addChannel(channel);
         // Reading exactly the handshake leaves all frames in the socket until the channel has moved.
         receiveAllocator.setTarget(handshake);
         channel.config().setRecvByteBufAllocator(receiveAllocator);
     }
 
-    static ByteBuf encodeHandshake(ByteBufAllocator allocator, int serviceIndex) {
+    static ByteBuf encodeHandshake(ByteBufAllocator allocator, PeerMode mode, int serviceIndex) {
         return allocator
                 .ioBuffer(HANDSHAKE_BYTES)
-                .writeInt(MAGIC)
+                .writeInt(mode.magic)
                 .writeInt(PROTOCOL_VERSION)
                 .writeInt(serviceIndex);
     }
@@ -65,11 +68,9 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         int magic = handshake.readInt();
         int version = handshake.readInt();
         int serviceIndex = handshake.readInt();
-        if (magic != MAGIC) {
-            refuseChannel(
-                    channel,
-                    "magic=0x%08x is not that of a Tierlog node; this port does not serve Kafka clients"
-                            .formatted(magic));
+        PeerMode mode = PeerMode.selectMode(security);
+        if (magic != mode.magic) {
+            refuseChannel(channel, mode.describeMismatch(magic));
         } else if (version != PROTOCOL_VERSION) {
             refuseChannel(
                     channel,
@@ -78,13 +79,13 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         } else if (serviceIndex < 0 || serviceIndex >= services.size()) {
             refuseChannel(channel, "serviceIndex=%d, but serviceCount=%d".formatted(serviceIndex, services.size()));
         } else {
-            channel.deregister().addListener(_ -> moveChannel(channel, services.get(serviceIndex)));
+            channel.deregister().addListener(_ -> moveChannel(channel, serviceIndex));
         }
     }
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        timeout.cancel(false);
+
         receiveAllocator.setTarget(null);
         handshake.release();
     }
@@ -95,7 +96,8 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         context.close();
     }
 
-    private void moveChannel(Channel channel, Network.Service service) {
+    private void moveChannel(Channel channel, int serviceIndex) {
+        Network.Service service = services.get(serviceIndex);
         if (!channel.isActive()) {
             return;
         }
@@ -104,18 +106,34 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         NettyEventLoop.unwrap(loop).register(channel).addListener(registration -> {
             if (registration.isSuccess()) {
                 loop.runTask(() -> {
-                    TcpConnection connection = new TcpConnection(loop, receiveAllocator);
-                    connection.attachChannel(channel);
-                    connection.setHandler(service.acceptor().apply(connection));
+                    ClusterSecret secret = security.secret();
+                    if (secret == null) {
+                        acceptChannel(channel, service);
+                    } else {
+                        new PeerAuthenticator(
+                                        secret,
+                                        security.findPeerIdentity(),
+                                        true,
+                                        serviceIndex,
+                                        () -> loop.runTask(() -> acceptChannel(channel, service)),
+                                        reason -> pendingChannels.reportFailure(channel, reason))
+                                .startAuthentication(channel);
+                    }
                     channel.config().setAutoRead(true);
                 });
             }
         });
     }
 
-    private static void refuseChannel(Channel channel, String reason) {
-        LOGGER.warn(
-                "Refused the connection from {} to {}: {}", channel.remoteAddress(), channel.localAddress(), reason);
+    private void acceptChannel(Channel channel, Network.Service service) {
+        pendingChannels.removeChannel(channel);
+        TcpConnection connection = new TcpConnection((NettyEventLoop) service.loop(), receiveAllocator);
+        connection.attachChannel(channel);
+        connection.setHandler(service.acceptor().apply(connection));
+    }
+
+    private void refuseChannel(Channel channel, String reason) {
+        pendingChannels.reportFailure(channel, reason);
         channel.close();
     }
 }

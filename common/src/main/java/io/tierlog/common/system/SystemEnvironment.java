@@ -3,8 +3,13 @@ package io.tierlog.common.system;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.ResourceLeakDetector;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.config.ConfigException;
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.security.NodeSecurity;
+import io.tierlog.common.security.TlsIdentitySource;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -15,10 +20,12 @@ public final class SystemEnvironment implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
     private static final int FATAL_ERROR_EXIT_CODE = 1;
 
+    private final NodeSecurity security;
     private final SystemThreads threads;
     private final NodeEnvironment environment;
 
-    private SystemEnvironment(Consumer<Throwable> fatalErrorHandler) {
+    private SystemEnvironment(NodeSecurity security, Consumer<Throwable> fatalErrorHandler) {
+        this.security = security;
         // Sampling records stack traces on the data path. Netty's property turns it on for diagnosis.
         if (System.getProperty("io.netty.leakDetection.level") == null) {
             ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
@@ -33,7 +40,7 @@ public final class SystemEnvironment implements AutoCloseable {
                 new SecureRandom(),
                 threads,
                 new FileSystemDisk(),
-                new TcpNetwork(threads, allocator),
+                new TcpNetwork(threads, allocator, security),
                 allocator,
                 metrics,
                 fatalErrorHandler);
@@ -41,12 +48,32 @@ public final class SystemEnvironment implements AutoCloseable {
 
     /** Creates an environment in which a fatal error is logged and halts the JVM with exit code 1. */
     public static SystemEnvironment create() {
-        return new SystemEnvironment(SystemEnvironment::haltProcess);
+        return create(NodeSecurity.DISABLED);
+    }
+
+    /** Like {@link #create()}, with a network that authenticates to other nodes. */
+    public static SystemEnvironment create(NodeSecurity security) {
+        return new SystemEnvironment(security, SystemEnvironment::haltProcess);
+    }
+
+    /** Creates the environment of a node process, or throws {@link ConfigException} if its security settings are unusable. */
+    public static SystemEnvironment createForNode(NodeConfig config) throws IOException {
+        NodeSecurity.requireSafeListenAddress(config);
+        SystemEnvironment system = create(NodeSecurity.load(config.security()));
+        TlsIdentitySource tls = system.security.tls();
+        if (tls != null) {
+            tls.startReloading(system.threads, system.environment.metrics());
+        }
+        return system;
     }
 
     /** Creates an environment with another reaction to fatal errors, for a node that shares its JVM. */
     public static SystemEnvironment create(Consumer<Throwable> fatalErrorHandler) {
-        return new SystemEnvironment(fatalErrorHandler);
+        return new SystemEnvironment(NodeSecurity.DISABLED, fatalErrorHandler);
+    }
+
+    public NodeSecurity getSecurity() {
+        return security;
     }
 
     public NodeEnvironment getEnvironment() {

@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.Network;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * One end of a TCP connection, owned by its event loop. A frame is a 32-bit big-endian length and that many bytes.
  *
  * <p>A frame that lies within one read is delivered as a slice of the read buffer. For any other frame a buffer of its
- * exact size is allocated once, and the socket is read straight into it.
+ * exact size is allocated once, and an unencrypted socket is read straight into it.
  */
 final class TcpConnection extends ChannelInboundHandlerAdapter implements Connection {
     private static final Logger LOGGER = LoggerFactory.getLogger(TcpConnection.class);
@@ -31,6 +33,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
     private @Nullable ByteBuf partialFrame;
     private int partialLength;
     private int partialLengthBytes;
+    private boolean isEncrypted;
     private boolean isClosed;
 
     TcpConnection(NettyEventLoop loop, ReceiveBufferAllocator receiveAllocator) {
@@ -45,6 +48,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
     /** Takes over an established channel, and sends the frames that have waited for it. */
     void attachChannel(Channel established) {
         channel = established;
+        isEncrypted = established.pipeline().get(SslHandler.class) != null;
         established.pipeline().addLast(this);
         framesBeforeConnect.forEach(frame -> writeFrame(established, frame));
         framesBeforeConnect.clear();
@@ -118,7 +122,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
         // This may run within send, so the handler is told later, by channelInactive.
         context.close();
-        if (error instanceof IOException) {
+        if (error instanceof IOException || error.getCause() instanceof SSLException) {
             LOGGER.debug("channel={} failed: {}", context.channel(), error.toString());
         } else {
             loop.reportFatalError(error);
@@ -149,7 +153,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
             deliverFrame(input.readSlice(length));
         } else {
             partialFrame = context.alloc().ioBuffer(length, length);
-            receiveAllocator.setTarget(partialFrame);
+            receiveAllocator.setTarget(isEncrypted ? null : partialFrame);
         }
     }
 

@@ -17,6 +17,8 @@ import io.tierlog.common.io.Network;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Timer;
 import io.tierlog.common.io.Worker;
+import io.tierlog.common.security.ClusterSecret;
+import io.tierlog.common.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -35,10 +37,13 @@ final class TcpNetwork implements Network {
     private final Threads threads;
     private final ByteBufAllocator allocator;
     private final Worker resolver;
+    private final NodeSecurity security;
+    private final PendingChannels outboundChannels = new PendingChannels();
     /** At most one lookup per host is queued, however often a connection is retried while DNS is down. */
     private final Map<String, CompletableFuture<InetAddress>> pendingLookups = new ConcurrentHashMap<>();
 
-    TcpNetwork(Threads threads, ByteBufAllocator allocator) {
+    TcpNetwork(Threads threads, ByteBufAllocator allocator, NodeSecurity security) {
+        this.security = security;
         this.threads = threads;
         this.allocator = allocator;
         this.resolver = threads.createWorker("resolver", RESOLVER_THREAD_COUNT, Threads.Priority.LIVE);
@@ -55,6 +60,7 @@ final class TcpNetwork implements Network {
     @Override
     public void listen(Endpoint address, List<Service> services) throws IOException {
         List<Service> copiedServices = List.copyOf(services);
+        PendingChannels inboundChannels = new PendingChannels();
         ChannelFuture binding = new ServerBootstrap()
                 .group(NettyEventLoop.unwrap(threads.createEventLoop("acceptor")))
                 .channelFactory(NettyTransport.SERVER_CHANNEL_FACTORY)
@@ -65,7 +71,8 @@ final class TcpNetwork implements Network {
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(new HandshakeHandler(channel, copiedServices));
+                        channel.pipeline()
+                                .addLast(new HandshakeHandler(channel, copiedServices, security, inboundChannels));
                     }
                 })
                 .bind(new InetSocketAddress(InetAddress.getByName(address.host()), address.port()))
@@ -145,8 +152,40 @@ final class TcpNetwork implements Network {
                 channel.close();
                 return;
             }
-            channel.write(HandshakeHandler.encodeHandshake(allocator, serviceIndex), channel.voidPromise());
-            connection.attachChannel(channel);
+            channel.write(
+                    HandshakeHandler.encodeHandshake(allocator, PeerMode.selectMode(security), serviceIndex),
+                    channel.voidPromise());
+            ClusterSecret secret = security.secret();
+            if (secret == null) {
+                connection.attachChannel(channel);
+                return;
+            }
+            channel.flush();
+            if (!channel.isActive()) {
+                connection.failConnection();
+                return;
+            }
+            outboundChannels.addChannel(channel);
+            new PeerAuthenticator(
+                            secret,
+                            security.findPeerIdentity(),
+                            false,
+                            serviceIndex,
+                            () -> loop.runTask(() -> handleAuthentication(channel)),
+                            reason -> {
+                                outboundChannels.reportFailure(channel, reason);
+                                connection.failConnection();
+                            })
+                    .startAuthentication(channel);
+        }
+
+        private void handleAuthentication(Channel channel) {
+            outboundChannels.removeChannel(channel);
+            if (connection.isClosed()) {
+                channel.close();
+            } else {
+                connection.attachChannel(channel);
+            }
         }
     }
 }

@@ -40,7 +40,7 @@ class HttpServerTest {
                     "http.port",
                     Integer.toString(probe.getLocalPort())));
         }
-        server = HttpServer.start(system.getEnvironment(), config);
+        server = HttpServer.start(system.getEnvironment(), config, system.getSecurity());
     }
 
     @AfterEach
@@ -103,7 +103,7 @@ class HttpServerTest {
 
     @Test
     void namesTheSettingWhenThePortIsInUse() {
-        assertThatThrownBy(() -> HttpServer.start(system.getEnvironment(), config))
+        assertThatThrownBy(() -> HttpServer.start(system.getEnvironment(), config, system.getSecurity()))
                 .hasMessageContaining("http.port=" + config.httpPort());
     }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,6 +71,9 @@ final class EntryCodec {
 
         /** Returns the records of the entry that {@code value} completes, if any. {@code source} is for error messages. */
         List<GroupRecord> decodeFragment(ByteBuffer value, Object source) throws IOException {
+            if (!value.hasRemaining()) {
+                throw new CorruptDataException("The consumer group fragment at " + source + " is empty");
+            }
             int flags = value.get();
             if ((flags & FIRST_FRAGMENT) != 0) {
                 partialEntry = new ByteArrayOutputStream(value.remaining());
@@ -83,8 +87,14 @@ final class EntryCodec {
                 return List.of();
             }
             partialEntry = null;
-            return MAPPER.readValue(FORMAT.decode(entry.toByteArray(), source).payload(), Entry.class)
-                    .records();
+            Entry decoded =
+                    MAPPER.readValue(FORMAT.decode(entry.toByteArray(), source).payload(), Entry.class);
+            if (decoded == null
+                    || decoded.records() == null
+                    || decoded.records().contains(null)) {
+                throw new CorruptDataException("The consumer group entry at " + source + " lacks a record");
+            }
+            return decoded.records();
         }
     }
 }

@@ -4,6 +4,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.Duplicates;
 import io.tierlog.server.api.ImageQueries;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -67,6 +69,7 @@ public final class AlterConfigsHandler {
                         .toList();
                 collector.addOperation(
                         () -> alterResource(
+                                context.getPermissions(),
                                 image,
                                 duplicates,
                                 new Resource(resource.resourceType(), resource.resourceName()),
@@ -98,6 +101,7 @@ public final class AlterConfigsHandler {
                         .toList();
                 collector.addOperation(
                         () -> alterResource(
+                                context.getPermissions(),
                                 image,
                                 duplicates,
                                 new Resource(resource.resourceType(), resource.resourceName()),
@@ -111,12 +115,14 @@ public final class AlterConfigsHandler {
     }
 
     private CompletableFuture<ControllerRequest.Done> alterResource(
+            Permissions permissions,
             MetadataImage image,
             Duplicates<Resource> duplicates,
             Resource resource,
             List<Change> changes,
             boolean replaceAll,
             boolean validateOnly) {
+        ConfigResources.requirePermission(permissions, resource.typeId(), resource.name(), AclOperation.ALTER_CONFIGS);
         duplicates.requireUnique(resource);
         if (ConfigResources.requireSupportedType(resource.typeId()) == ConfigResource.Type.BROKER) {
             changes.forEach(AlterConfigsHandler::requireDeletion);

@@ -58,8 +58,16 @@ final class BrokerSettings {
         addSetting("broker.id", ConfigDef.Type.INT, config.nodeId(), true);
         addSetting("broker.rack", ConfigDef.Type.STRING, config.rack(), true);
         addSetting("log.dirs", ConfigDef.Type.LIST, config.dataDirectory(), true);
-        addSetting("listeners", ConfigDef.Type.LIST, "PLAINTEXT://" + config.listenAddress(), true);
-        addSetting("advertised.listeners", ConfigDef.Type.LIST, "PLAINTEXT://" + config.advertisedAddress(), true);
+        addSetting(
+                "listeners",
+                ConfigDef.Type.LIST,
+                config.security().getClientProtocol() + "://" + config.listenAddress(),
+                true);
+        addSetting(
+                "advertised.listeners",
+                ConfigDef.Type.LIST,
+                config.security().getClientProtocol() + "://" + config.advertisedAddress(),
+                true);
         addSetting("replication.port", ConfigDef.Type.INT, config.replicationPort(), true);
         addSetting("http.port", ConfigDef.Type.INT, config.httpPort(), true);
         addSetting("store.bucket", ConfigDef.Type.STRING, config.storeBucket(), true);

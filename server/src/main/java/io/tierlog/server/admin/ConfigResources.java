@@ -1,6 +1,8 @@
 package io.tierlog.server.admin;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.access.Permissions;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
@@ -19,6 +21,14 @@ final class ConfigResources {
                     "Tierlog has settings for topics and brokers, but not for resourceType=" + type);
         }
         return type;
+    }
+
+    static void requirePermission(Permissions permissions, byte typeId, String name, AclOperation operation) {
+        if (typeId == ConfigResource.Type.TOPIC.id()) {
+            permissions.requireTopic(name, operation);
+        } else {
+            permissions.requireCluster(operation);
+        }
     }
 
     static String requireValue(String name, @Nullable String value) {

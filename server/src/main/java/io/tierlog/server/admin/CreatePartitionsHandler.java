@@ -1,6 +1,7 @@
 package io.tierlog.server.admin;
 
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Duplicates;
@@ -10,6 +11,7 @@ import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -28,11 +30,12 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
     @Override
     public CompletableFuture<CreatePartitionsResponseData> handleRequest(
             RequestContext context, CreatePartitionsRequest request) {
-        return services.confirmImage().thenCompose(image -> createPartitions(image, request.data()));
+        return services.confirmImage()
+                .thenCompose(image -> createPartitions(context.getPermissions(), image, request.data()));
     }
 
     private CompletableFuture<CreatePartitionsResponseData> createPartitions(
-            MetadataImage image, CreatePartitionsRequestData request) {
+            Permissions permissions, MetadataImage image, CreatePartitionsRequestData request) {
         Duplicates<String> duplicates =
                 new Duplicates<>(request.topics().stream().map(CreatePartitionsTopic::name));
         CreatePartitionsResponseData response = new CreatePartitionsResponseData();
@@ -42,6 +45,7 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
             response.results().add(result);
             collector.addOperation(
                     () -> {
+                        permissions.requireTopic(topic.name(), AclOperation.ALTER);
                         duplicates.requireUnique(topic.name());
                         // The partition count of the offsets topic determines the coordinator of every group.
                         ImageQueries.requireUserTopic(topic.name(), "add partitions to");

@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
@@ -47,6 +48,9 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
             response.topics().add(result);
             collector.addOperation(
                     () -> {
+                        if (!context.getPermissions().allowsCluster(AclOperation.CREATE)) {
+                            context.getPermissions().requireTopic(topic.name(), AclOperation.CREATE);
+                        }
                         duplicates.requireUnique(topic.name());
                         return createTopic(topic, data.validateOnly());
                     },

@@ -4,12 +4,14 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -30,11 +32,12 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
     @Override
     public CompletableFuture<DeleteRecordsResponseData> handleRequest(
             RequestContext context, DeleteRecordsRequest request) {
-        return services.refreshImage().thenCompose(image -> deleteRecords(image, request.data()));
+        return services.refreshImage()
+                .thenCompose(image -> deleteRecords(context.getPermissions(), image, request.data()));
     }
 
     private CompletableFuture<DeleteRecordsResponseData> deleteRecords(
-            MetadataImage image, DeleteRecordsRequestData request) {
+            Permissions permissions, MetadataImage image, DeleteRecordsRequestData request) {
         DeleteRecordsResponseData response = new DeleteRecordsResponseData();
         ResponseCollector collector = new ResponseCollector();
         for (DeleteRecordsTopic topic : request.topics()) {
@@ -45,7 +48,10 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
                         new DeleteRecordsPartitionResult().setPartitionIndex(partition.partitionIndex());
                 topicResult.partitions().add(result);
                 collector.addOperation(
-                        () -> deletePartitionRecords(image, topic.name(), partition, request.timeoutMs()),
+                        () -> {
+                            permissions.requireTopic(topic.name(), AclOperation.DELETE);
+                            return deletePartitionRecords(image, topic.name(), partition, request.timeoutMs());
+                        },
                         result::setLowWatermark,
                         (code, _) -> result.setErrorCode(code).setLowWatermark(-1));
             }

@@ -3,6 +3,7 @@ package io.tierlog.server.admin;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Duplicates;
@@ -13,6 +14,7 @@ import io.tierlog.server.api.ShardServices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
@@ -30,11 +32,12 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
     @Override
     public CompletableFuture<DeleteTopicsResponseData> handleRequest(
             RequestContext context, DeleteTopicsRequest request) {
-        return services.confirmImage().thenCompose(image -> deleteTopics(image, request.topics()));
+        return services.confirmImage()
+                .thenCompose(image -> deleteTopics(context.getPermissions(), image, request.topics()));
     }
 
     private CompletableFuture<DeleteTopicsResponseData> deleteTopics(
-            MetadataImage image, List<DeleteTopicState> topics) {
+            Permissions permissions, MetadataImage image, List<DeleteTopicState> topics) {
         Duplicates<DeleteTopicState> duplicates = new Duplicates<>(topics.stream());
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
         ResponseCollector collector = new ResponseCollector();
@@ -44,7 +47,7 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
             collector.addOperation(
                     () -> {
                         duplicates.requireUnique(requestTopic);
-                        Topic topic = resolveTopic(image, requestTopic);
+                        Topic topic = resolveTopic(permissions, image, requestTopic);
                         result.setName(topic.name()).setTopicId(ImageQueries.convertToKafkaId(topic.topicId()));
                         return services.callController(new ControllerRequest.DeleteTopic(topic.topicId()));
                     },
@@ -55,7 +58,7 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
         return collector.completeWith(response);
     }
 
-    private static Topic resolveTopic(MetadataImage image, DeleteTopicState topic) {
+    private static Topic resolveTopic(Permissions permissions, MetadataImage image, DeleteTopicState topic) {
         boolean hasTopicId = !topic.topicId().equals(Uuid.ZERO_UUID);
         if (hasTopicId == (topic.name() != null)) {
             throw new RequestException(Errors.INVALID_REQUEST, "Specify either the topic's name or its id");
@@ -64,6 +67,7 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
                 ? ImageQueries.requireTopic(image, ImageQueries.convertFromKafkaId(topic.topicId()))
                         .name()
                 : topic.name();
+        permissions.requireTopic(name, AclOperation.DELETE);
         ImageQueries.requireUserTopic(name, "delete");
         return ImageQueries.requireTopic(image, name);
     }

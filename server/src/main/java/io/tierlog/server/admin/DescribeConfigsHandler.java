@@ -3,6 +3,7 @@ package io.tierlog.server.admin;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.SettingDescription;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
@@ -10,6 +11,7 @@ import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -32,11 +34,12 @@ public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsR
     @Override
     public CompletableFuture<DescribeConfigsResponseData> handleRequest(
             RequestContext context, DescribeConfigsRequest request) {
-        return services.refreshImage().thenCompose(image -> describeResources(image, request.data()));
+        return services.refreshImage()
+                .thenCompose(image -> describeResources(context.getPermissions(), image, request.data()));
     }
 
     private CompletableFuture<DescribeConfigsResponseData> describeResources(
-            MetadataImage image, DescribeConfigsRequestData request) {
+            Permissions permissions, MetadataImage image, DescribeConfigsRequestData request) {
         DescribeConfigsResponseData response = new DescribeConfigsResponseData();
         ResponseCollector collector = new ResponseCollector();
         for (DescribeConfigsResource resource :
@@ -47,8 +50,15 @@ public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsR
                     .setErrorMessage(null);
             response.results().add(result);
             collector.addOperation(
-                    () -> CompletableFuture.completedFuture(
-                            describeResource(image, resource, request.includeSynonyms())),
+                    () -> {
+                        ConfigResources.requirePermission(
+                                permissions,
+                                resource.resourceType(),
+                                resource.resourceName(),
+                                AclOperation.DESCRIBE_CONFIGS);
+                        return CompletableFuture.completedFuture(
+                                describeResource(image, resource, request.includeSynonyms()));
+                    },
                     result::setConfigs,
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }

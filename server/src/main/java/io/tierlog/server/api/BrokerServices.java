@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 public record BrokerServices(
         NodeEnvironment environment,
         NodeConfig config,
+        SecurityServices security,
         ControllerClient controller,
         Supplier<TieringStatus> tieringStatus,
         HistoryVerifier verifier,

@@ -1,10 +1,21 @@
 package io.tierlog.server.api;
 
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.network.ClientConnection;
+import java.util.Objects;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
 
 /** The origin of one request. {@code connection} is used only on its shard. */
-public record RequestContext(RequestHeader header, ClientConnection connection) {
+public record RequestContext(
+        RequestHeader header,
+        ClientConnection connection,
+        @Nullable Permissions grantedPermissions) {
+    /** Returns what the sender could do when the request arrived. A login request has no permissions. */
+    public Permissions getPermissions() {
+        return Objects.requireNonNull(grantedPermissions);
+    }
+
     public short getVersion() {
         return header.apiVersion();
     }

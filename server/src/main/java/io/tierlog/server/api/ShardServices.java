@@ -30,6 +30,10 @@ public final class ShardServices {
         return broker.config().nodeId();
     }
 
+    public boolean requiresAuthentication() {
+        return broker.security().listener().policy() != null;
+    }
+
     public LogService getLogService() {
         return logService;
     }

@@ -1,6 +1,6 @@
 package io.tierlog.server.cluster;
 
-import java.util.Arrays;
+import io.tierlog.metadata.access.Permissions;
 import org.apache.kafka.common.acl.AclOperation;
 
 /** The bit sets of the operations that a client may perform, as descriptions report them on request. */
@@ -8,10 +8,10 @@ public final class AuthorizedOperations {
     /** The value for a client that did not ask. */
     public static final int OMITTED = Integer.MIN_VALUE;
 
-    public static final int GROUP_OPERATIONS =
-            encodeOperations(AclOperation.READ, AclOperation.DELETE, AclOperation.DESCRIBE);
+    private static final int GROUP_OPERATIONS =
+            Permissions.encodeOperations(AclOperation.READ, AclOperation.DELETE, AclOperation.DESCRIBE);
 
-    static final int TOPIC_OPERATIONS = encodeOperations(
+    private static final int TOPIC_OPERATIONS = Permissions.encodeOperations(
             AclOperation.READ,
             AclOperation.WRITE,
             AclOperation.CREATE,
@@ -20,7 +20,7 @@ public final class AuthorizedOperations {
             AclOperation.DESCRIBE,
             AclOperation.DESCRIBE_CONFIGS,
             AclOperation.ALTER_CONFIGS);
-    static final int CLUSTER_OPERATIONS = encodeOperations(
+    private static final int CLUSTER_OPERATIONS = Permissions.encodeOperations(
             AclOperation.CREATE,
             AclOperation.ALTER,
             AclOperation.DESCRIBE,
@@ -31,9 +31,15 @@ public final class AuthorizedOperations {
 
     private AuthorizedOperations() {}
 
-    private static int encodeOperations(AclOperation... operations) {
-        return Arrays.stream(operations)
-                .mapToInt(operation -> 1 << operation.code())
-                .sum();
+    public static int describeGroup(Permissions permissions, String groupId) {
+        return GROUP_OPERATIONS & permissions.getGroupOperations(groupId);
+    }
+
+    static int describeTopic(Permissions permissions, String topicName) {
+        return TOPIC_OPERATIONS & permissions.getTopicOperations(topicName);
+    }
+
+    static int describeCluster(Permissions permissions) {
+        return CLUSTER_OPERATIONS & permissions.getClusterOperations();
     }
 }

@@ -39,7 +39,7 @@ public final class DescribeClusterHandler implements ApiHandler<DescribeClusterR
                 .setControllerId(ImageQueries.selectControllerId(image, services.getBrokerId()))
                 .setClusterAuthorizedOperations(
                         data.includeClusterAuthorizedOperations()
-                                ? AuthorizedOperations.CLUSTER_OPERATIONS
+                                ? AuthorizedOperations.describeCluster(context.getPermissions())
                                 : AuthorizedOperations.OMITTED);
         for (BrokerRegistration broker : image.brokers().values()) {
             boolean fenced = !ImageQueries.isListed(broker);

@@ -4,6 +4,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
@@ -13,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponsePartition;
@@ -33,13 +35,16 @@ public final class DescribeTopicPartitionsHandler implements ApiHandler<Describe
     @Override
     public CompletableFuture<DescribeTopicPartitionsResponseData> handleRequest(
             RequestContext context, DescribeTopicPartitionsRequest request) {
-        return services.refreshImage().thenApply(image -> describePage(image, request.data()));
+        return services.refreshImage()
+                .thenApply(image -> describePage(context.getPermissions(), image, request.data()));
     }
 
     private static DescribeTopicPartitionsResponseData describePage(
-            MetadataImage image, DescribeTopicPartitionsRequestData request) {
+            Permissions permissions, MetadataImage image, DescribeTopicPartitionsRequestData request) {
         NavigableSet<String> names = request.topics().isEmpty()
-                ? new TreeSet<>(image.topicIdsByName().keySet())
+                ? image.topicIdsByName().keySet().stream()
+                        .filter(name -> permissions.allowsTopic(name, AclOperation.DESCRIBE))
+                        .collect(Collectors.toCollection(TreeSet::new))
                 : request.topics().stream().map(topic -> topic.name()).collect(Collectors.toCollection(TreeSet::new));
         DescribeTopicPartitionsRequestData.Cursor cursor = request.cursor();
         if (cursor != null
@@ -56,6 +61,10 @@ public final class DescribeTopicPartitionsHandler implements ApiHandler<Describe
             }
             DescribeTopicPartitionsResponseTopic result = new DescribeTopicPartitionsResponseTopic().setName(name);
             response.topics().add(result);
+            if (!permissions.allowsTopic(name, AclOperation.DESCRIBE)) {
+                result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+                continue;
+            }
             Topic topic = image.getTopic(name);
             if (topic == null) {
                 result.setErrorCode(
@@ -64,7 +73,7 @@ public final class DescribeTopicPartitionsHandler implements ApiHandler<Describe
             }
             result.setTopicId(ImageQueries.convertToKafkaId(topic.topicId()))
                     .setIsInternal(topic.isInternal())
-                    .setTopicAuthorizedOperations(AuthorizedOperations.TOPIC_OPERATIONS);
+                    .setTopicAuthorizedOperations(AuthorizedOperations.describeTopic(permissions, name));
             for (int index = startIndex; index < topic.partitions().size(); index++, remainingCount--) {
                 if (remainingCount == 0) {
                     return response.setNextCursor(createCursor(name, index));

@@ -2,6 +2,7 @@ package io.tierlog.server.cluster;
 
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
@@ -9,6 +10,7 @@ import io.tierlog.server.api.UnsupportedFeatures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -40,7 +42,7 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
             FindCoordinatorResponseData.Coordinator result = new FindCoordinatorResponseData.Coordinator().setKey(key);
             results.add(result);
             collector.addOperation(
-                    () -> findCoordinator(data.keyType(), key),
+                    () -> findCoordinator(context.getPermissions(), data.keyType(), key),
                     broker -> result.setNodeId(broker.brokerId())
                             .setHost(broker.clientAddress().host())
                             .setPort(broker.clientAddress().port())
@@ -55,8 +57,9 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
                         : createSingleResponse(results.getFirst()));
     }
 
-    private CompletableFuture<BrokerRegistration> findCoordinator(byte keyType, String key) {
+    private CompletableFuture<BrokerRegistration> findCoordinator(Permissions permissions, byte keyType, String key) {
         if (keyType == CoordinatorType.GROUP.id()) {
+            permissions.requireGroup(key, AclOperation.DESCRIBE);
             return groupLocator.findCoordinator(key);
         }
         if (keyType == CoordinatorType.TRANSACTION.id()) {

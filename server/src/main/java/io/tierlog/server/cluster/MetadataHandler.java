@@ -5,6 +5,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -42,15 +44,15 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
         }
         return services.refreshImageUnless(image -> !request.isAllTopics()
                         && request.data().topics().stream().allMatch(topic -> findTopic(image, topic) != null))
-                .thenApply(image -> createResponse(image, request));
+                .thenApply(image -> createResponse(context.getPermissions(), image, request));
     }
 
-    private MetadataResponseData createResponse(MetadataImage image, MetadataRequest request) {
+    private MetadataResponseData createResponse(Permissions permissions, MetadataImage image, MetadataRequest request) {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(ImageQueries.formatClusterId(image))
                 .setControllerId(ImageQueries.selectControllerId(image, services.getBrokerId()));
         if (request.data().includeClusterAuthorizedOperations()) {
-            response.setClusterAuthorizedOperations(AuthorizedOperations.CLUSTER_OPERATIONS);
+            response.setClusterAuthorizedOperations(AuthorizedOperations.describeCluster(permissions));
         }
         for (BrokerRegistration broker : image.brokers().values()) {
             if (ImageQueries.isListed(broker)) {
@@ -62,12 +64,12 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
                                 .setRack(broker.rack()));
             }
         }
-        int operations = request.data().includeTopicAuthorizedOperations()
-                ? AuthorizedOperations.TOPIC_OPERATIONS
-                : AuthorizedOperations.OMITTED;
+
         if (request.isAllTopics()) {
             for (Topic topic : image.topics().values()) {
-                response.topics().add(cache.getTopicMetadata(image, topic, request.version(), operations));
+                if (permissions.allowsTopic(topic.name(), AclOperation.DESCRIBE)) {
+                    response.topics().add(describeTopic(permissions, image, topic, request));
+                }
             }
             return response;
         }
@@ -80,14 +82,32 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
                             Errors.INVALID_REQUEST, "The request names more topics than a cluster can have");
                 }
                 Topic topic = findTopic(image, requestTopic);
-                response.topics()
-                        .add(
-                                topic == null
-                                        ? describeUnknownTopic(requestTopic)
-                                        : cache.getTopicMetadata(image, topic, request.version(), operations));
+                // The answer to a name that the client may not describe does not show whether the topic exists.
+                boolean denied = (topic != null || !isNamedById(requestTopic))
+                        && !permissions.allowsTopic(
+                                topic == null ? requestTopic.name() : topic.name(), AclOperation.DESCRIBE);
+                if (denied) {
+                    response.topics()
+                            .add(describeUnknownTopic(requestTopic)
+                                    .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
+                } else {
+                    response.topics()
+                            .add(
+                                    topic == null
+                                            ? describeUnknownTopic(requestTopic)
+                                            : describeTopic(permissions, image, topic, request));
+                }
             }
         }
         return response;
+    }
+
+    private MetadataResponseTopic describeTopic(
+            Permissions permissions, MetadataImage image, Topic topic, MetadataRequest request) {
+        int operations = request.data().includeTopicAuthorizedOperations()
+                ? AuthorizedOperations.describeTopic(permissions, topic.name())
+                : AuthorizedOperations.OMITTED;
+        return cache.getTopicMetadata(image, topic, request.version(), operations);
     }
 
     private static MetadataResponseTopic describeUnknownTopic(MetadataRequestTopic topic) {

@@ -5,14 +5,18 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardServices;
 import io.tierlog.server.network.ClientConnection;
+import io.tierlog.server.session.ClientQuotas;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -61,25 +65,38 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         FetchSession session = openSession(context, request);
         FetchResponseBuilder builder = new FetchResponseBuilder(
                 context.getVersion(), request.isolationLevel() == IsolationLevel.READ_COMMITTED.id());
-        applyChanges(session, request, image, usesTopicIds(context), builder);
+        applyChanges(session, request, image, context, builder);
+        ClientQuotas.Account quota = findQuota(context, image);
         boolean withinLimit = trackedPartitionCount <= MAX_TRACKED_PARTITIONS;
         CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
         session.getReader()
-                .fetchRecords(createOptions(context, request, withinLimit && !builder.hasUnknownPartition()), reads -> {
-                    for (ReadSession.PartitionRead read : reads) {
-                        builder.addRead(session.getTopicName(read.partitionId().topicId()), read, services.getImage());
-                    }
-                    // A session has only existing partitions. After its end, the client repeats all of its partitions.
-                    boolean keepSession = request.sessionEpoch() != FetchMetadata.FINAL_EPOCH
-                            && withinLimit
-                            && !builder.hasUnknownPartition()
-                            && !session.isEmpty();
-                    if (!keepSession) {
-                        context.connection().replaceShardState(null);
-                    }
-                    response.complete(builder.buildResponse(
-                            keepSession ? session.getSessionId() : FetchMetadata.INVALID_SESSION_ID));
-                });
+                .fetchRecords(
+                        createOptions(context, request, quota, withinLimit && !builder.hasRefusedPartition()),
+                        reads -> {
+                            long recordBytes = 0;
+                            for (ReadSession.PartitionRead read : reads) {
+                                recordBytes += read.records().readableBytes();
+                                builder.addRead(
+                                        session.getTopicName(read.partitionId().topicId()), read, services.getImage());
+                            }
+                            // A session has only readable partitions. After its end, the client repeats all of its
+                            // partitions.
+                            boolean keepSession = request.sessionEpoch() != FetchMetadata.FINAL_EPOCH
+                                    && withinLimit
+                                    && !builder.hasRefusedPartition()
+                                    && !session.isEmpty();
+                            if (!keepSession) {
+                                context.connection().replaceShardState(null);
+                            }
+                            int throttleTimeMs =
+                                    services.getBroker().security().quotas().chargeBytes(quota, recordBytes);
+                            if (throttleTimeMs > 0) {
+                                context.connection().throttleRequests(throttleTimeMs);
+                            }
+                            response.complete(builder.buildResponse(
+                                            keepSession ? session.getSessionId() : FetchMetadata.INVALID_SESSION_ID)
+                                    .setThrottleTimeMs(throttleTimeMs));
+                        });
         return response;
     }
 
@@ -91,6 +108,12 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                     || session.getSessionId() != request.sessionId()) {
                 throw new RequestException(
                         Errors.FETCH_SESSION_ID_NOT_FOUND, "This connection has no sessionId=" + request.sessionId());
+            }
+            if (!session.confirmPermissions(context.getPermissions())) {
+                // The client then repeats all of its partitions, and learns which of them it may not read.
+                connection.replaceShardState(null);
+                throw new RequestException(
+                        Errors.FETCH_SESSION_ID_NOT_FOUND, "A permission of the session has been revoked");
             }
             session.advanceEpoch(request.sessionEpoch(), usesTopicIds(context));
             return session;
@@ -108,15 +131,24 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
             FetchSession session,
             FetchRequestData request,
             MetadataImage image,
-            boolean usesTopicIds,
+            RequestContext context,
             FetchResponseBuilder builder) {
+        boolean usesTopicIds = usesTopicIds(context);
         for (FetchTopic requestTopic : request.topics()) {
             Topic topic = findTopic(image, requestTopic, usesTopicIds);
+            boolean denied = (topic != null || !usesTopicIds)
+                    && !context.getPermissions()
+                            .allowsTopic(topic == null ? requestTopic.topic() : topic.name(), AclOperation.READ);
             for (FetchPartition partition : requestTopic.partitions()) {
-                if (topic != null && ImageQueries.hasPartition(topic, partition.partition())) {
+                if (denied) {
+                    builder.addRefusedPartition(requestTopic, partition.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
+                } else if (topic != null && ImageQueries.hasPartition(topic, partition.partition())) {
                     session.updatePartition(topic, partition);
                 } else {
-                    builder.addUnknownPartition(requestTopic, partition.partition(), topic != null);
+                    builder.addRefusedPartition(
+                            requestTopic,
+                            partition.partition(),
+                            topic != null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID);
                 }
             }
         }
@@ -130,12 +162,28 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         }
     }
 
+    private static ClientQuotas.@Nullable Account findQuota(RequestContext context, MetadataImage image) {
+        AccessControl access = image.accessControl();
+        return access.quotas().isEmpty()
+                ? null
+                : context.connection()
+                        .getSession()
+                        .selectQuotas(
+                                access,
+                                Objects.requireNonNullElse(context.header().clientId(), ""))
+                        .fetch();
+    }
+
     private static ReadSession.FetchOptions createOptions(
-            RequestContext context, FetchRequestData request, boolean mayWait) {
+            RequestContext context, FetchRequestData request, ClientQuotas.@Nullable Account quota, boolean mayWait) {
         int maxBytes = Math.clamp(
                 request.maxBytes(),
                 0,
                 context.connection().hasResponseBudget() ? MAX_RESPONSE_BYTES : REDUCED_RESPONSE_BYTES);
+        if (quota != null) {
+            // A response of at most one second of the quota keeps the pause after it short.
+            maxBytes = (int) Math.min(maxBytes, Math.ceil(quota.bytesPerSecond()));
+        }
         return new ReadSession.FetchOptions(
                 Math.clamp(request.minBytes(), 0, Math.max(1, maxBytes)),
                 maxBytes,

@@ -29,19 +29,17 @@ final class FetchResponseBuilder {
     private final boolean readCommitted;
     private final FetchResponseData response = new FetchResponseData();
     private final Map<TopicKey, FetchableTopicResponse> topics = new HashMap<>();
-    private boolean hasUnknownPartition;
+    private boolean hasRefusedPartition;
 
     FetchResponseBuilder(short version, boolean readCommitted) {
         this.version = version;
         this.readCommitted = readCommitted;
     }
 
-    /** Adds a partition that the image lacks; {@code topicExists} tells whether the image has its topic. */
-    void addUnknownPartition(FetchRequestData.FetchTopic topic, int index, boolean topicExists) {
-        addPartition(
-                        new TopicKey(topic.topic(), topic.topicId()),
-                        index,
-                        topicExists ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID)
+    /** Adds a partition that the image lacks or that the client may not read. */
+    void addRefusedPartition(FetchRequestData.FetchTopic topic, int index, Errors error) {
+        hasRefusedPartition = true;
+        addPartition(new TopicKey(topic.topic(), topic.topicId()), index, error)
                 .setHighWatermark(-1)
                 .setRecords(new BufferRecords(Unpooled.EMPTY_BUFFER));
     }
@@ -79,8 +77,8 @@ final class FetchResponseBuilder {
         }
     }
 
-    boolean hasUnknownPartition() {
-        return hasUnknownPartition;
+    boolean hasRefusedPartition() {
+        return hasRefusedPartition;
     }
 
     FetchResponseData buildResponse(int sessionId) {
@@ -88,7 +86,7 @@ final class FetchResponseBuilder {
     }
 
     private PartitionData addPartition(TopicKey topic, int index, Errors error) {
-        hasUnknownPartition |= error == Errors.UNKNOWN_TOPIC_ID || error == Errors.UNKNOWN_TOPIC_OR_PARTITION;
+        hasRefusedPartition |= error == Errors.UNKNOWN_TOPIC_ID || error == Errors.UNKNOWN_TOPIC_OR_PARTITION;
         PartitionData partition = new PartitionData()
                 .setPartitionIndex(index)
                 .setErrorCode(translateError(error).code());

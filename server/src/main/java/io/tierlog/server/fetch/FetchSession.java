@@ -4,6 +4,7 @@ import io.tierlog.broker.ReadSession;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.network.ClientConnection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,9 +13,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntConsumer;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions of one fetch, or of a connection's incremental fetch session (KIP-227). A session belongs to its
@@ -27,6 +30,7 @@ final class FetchSession implements ClientConnection.ShardState {
     private final IntConsumer partitionCountListener;
     private final Set<PartitionId> partitionIds = new HashSet<>();
     private final Map<UUID, String> topicNames = new HashMap<>();
+    private @Nullable Permissions confirmedPermissions;
     private int nextEpoch = FetchMetadata.nextEpoch(FetchMetadata.INITIAL_EPOCH);
 
     /** Creates a session; {@code partitionCountListener} receives each change of its partition count. */
@@ -52,6 +56,16 @@ final class FetchSession implements ClientConnection.ShardState {
                     Errors.FETCH_SESSION_TOPIC_ID_ERROR, "A session cannot switch between topic names and ids");
         }
         nextEpoch = FetchMetadata.nextEpoch(nextEpoch);
+    }
+
+    /** Returns whether {@code permissions} allow reading every topic that the session has had. */
+    boolean confirmPermissions(Permissions permissions) {
+        if (!permissions.equals(confirmedPermissions)
+                && !topicNames.values().stream().allMatch(name -> permissions.allowsTopic(name, AclOperation.READ))) {
+            return false;
+        }
+        confirmedPermissions = permissions;
+        return true;
     }
 
     void updatePartition(Topic topic, FetchRequestData.FetchPartition partition) {

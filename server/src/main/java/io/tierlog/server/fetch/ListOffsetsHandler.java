@@ -4,6 +4,7 @@ import io.tierlog.broker.LogService;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
@@ -12,6 +13,7 @@ import io.tierlog.server.api.ShardServices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -42,10 +44,11 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
             RequestContext context, ListOffsetsRequest request) {
         return services.refreshImageUnless(image ->
                         ImageQueries.hasTopics(image, request.topics().stream().map(ListOffsetsTopic::name)))
-                .thenCompose(image -> listOffsets(image, request));
+                .thenCompose(image -> listOffsets(context.getPermissions(), image, request));
     }
 
-    private CompletableFuture<ListOffsetsResponseData> listOffsets(MetadataImage image, ListOffsetsRequest request) {
+    private CompletableFuture<ListOffsetsResponseData> listOffsets(
+            Permissions permissions, MetadataImage image, ListOffsetsRequest request) {
         short version = request.version();
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         ResponseCollector collector = new ResponseCollector();
@@ -57,7 +60,10 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
                         new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
                 topicResponse.partitions().add(result);
                 collector.addOperation(
-                        () -> listOffset(image, request, topic.name(), partition),
+                        () -> {
+                            permissions.requireTopic(topic.name(), AclOperation.DESCRIBE);
+                            return listOffset(image, request, topic.name(), partition);
+                        },
                         listed -> result.setOffset(listed.offset())
                                 .setTimestamp(listed.timestamp())
                                 .setLeaderEpoch(

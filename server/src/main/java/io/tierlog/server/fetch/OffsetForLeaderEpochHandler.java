@@ -1,6 +1,7 @@
 package io.tierlog.server.fetch;
 
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
@@ -8,6 +9,7 @@ import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
@@ -29,11 +31,11 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForL
         Collection<OffsetForLeaderTopic> topics = request.data().topics();
         return services.refreshImageUnless(
                         image -> ImageQueries.hasTopics(image, topics.stream().map(OffsetForLeaderTopic::topic)))
-                .thenCompose(image -> findEpochEnds(image, topics));
+                .thenCompose(image -> findEpochEnds(context.getPermissions(), image, topics));
     }
 
     private CompletableFuture<OffsetForLeaderEpochResponseData> findEpochEnds(
-            MetadataImage image, Collection<OffsetForLeaderTopic> topics) {
+            Permissions permissions, MetadataImage image, Collection<OffsetForLeaderTopic> topics) {
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
         ResponseCollector collector = new ResponseCollector();
         for (OffsetForLeaderTopic topic : topics) {
@@ -43,11 +45,14 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForL
                 EpochEndOffset result = new EpochEndOffset().setPartition(partition.partition());
                 topicResult.partitions().add(result);
                 collector.addOperation(
-                        () -> services.getLogService()
-                                .findEpochEnd(
-                                        ImageQueries.requirePartition(image, topic.topic(), partition.partition()),
-                                        partition.currentLeaderEpoch(),
-                                        partition.leaderEpoch()),
+                        () -> {
+                            permissions.requireTopic(topic.topic(), AclOperation.DESCRIBE);
+                            return services.getLogService()
+                                    .findEpochEnd(
+                                            ImageQueries.requirePartition(image, topic.topic(), partition.partition()),
+                                            partition.currentLeaderEpoch(),
+                                            partition.leaderEpoch());
+                        },
                         position -> result.setLeaderEpoch(position.epoch()).setEndOffset(position.endOffset()),
                         (code, _) -> result.setErrorCode(code));
             }

@@ -1,6 +1,7 @@
 package io.tierlog.server.group;
 
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.RequestContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,13 +16,21 @@ public final class GroupAccess {
         this.coordinator = coordinator;
     }
 
-    /** Returns the coordinator for a request that performs {@code operation} on {@code groupId}. Every client may. */
+    /** Returns the coordinator for a request that performs {@code operation} on {@code groupId}. Throws unless the sender may. */
     GroupCoordinator accessGroup(RequestContext context, String groupId, AclOperation operation) {
+        context.getPermissions().requireGroup(groupId, operation);
         return coordinator;
     }
 
-    /** Lists the groups of this broker that the sender may describe: all of them. */
+    /** Lists the groups of this broker that the sender may describe; Describe on the cluster covers all. */
     CompletableFuture<List<ListGroupsResponseData.ListedGroup>> listGroups(RequestContext context) {
-        return coordinator.listGroups();
+        Permissions permissions = context.getPermissions();
+        boolean describesAll = permissions.allowsCluster(AclOperation.DESCRIBE);
+        return coordinator
+                .listGroups()
+                .thenApply(groups -> groups.stream()
+                        .filter(group ->
+                                describesAll || permissions.allowsGroup(group.groupId(), AclOperation.DESCRIBE))
+                        .toList());
     }
 }

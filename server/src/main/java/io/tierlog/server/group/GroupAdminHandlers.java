@@ -1,5 +1,6 @@
 package io.tierlog.server.group;
 
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.cluster.AuthorizedOperations;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
@@ -43,12 +45,13 @@ public final class GroupAdminHandlers {
 
     public CompletableFuture<DescribeGroupsResponseData> describeGroups(
             RequestContext context, DescribeGroupsRequest request) {
-        int operations = encodeOperations(request.data().includeAuthorizedOperations());
+        boolean includesOperations = request.data().includeAuthorizedOperations();
         return GroupRequests.runForEach(
                         request.data().groups().stream().distinct().toList(),
                         groupId -> access.accessGroup(context, groupId, AclOperation.DESCRIBE)
                                 .describeGroup(groupId)
-                                .thenApply(group -> group.setAuthorizedOperations(operations)),
+                                .thenApply(group -> group.setAuthorizedOperations(
+                                        encodeOperations(context, groupId, includesOperations))),
                         (groupId, code, message) -> {
                             var group = new DescribeGroupsResponseData.DescribedGroup()
                                     .setGroupId(groupId)
@@ -63,12 +66,14 @@ public final class GroupAdminHandlers {
 
     public CompletableFuture<ConsumerGroupDescribeResponseData> describeConsumerGroups(
             RequestContext context, ConsumerGroupDescribeRequest request) {
-        int operations = encodeOperations(request.data().includeAuthorizedOperations());
+        boolean includesOperations = request.data().includeAuthorizedOperations();
         return GroupRequests.runForEach(
                         request.data().groupIds().stream().distinct().toList(),
                         groupId -> access.accessGroup(context, groupId, AclOperation.DESCRIBE)
                                 .describeConsumerGroup(groupId)
-                                .thenApply(group -> group.setAuthorizedOperations(operations)),
+                                .thenApply(group -> requireTopics(context.getPermissions(), group)
+                                        .setAuthorizedOperations(
+                                                encodeOperations(context, groupId, includesOperations))),
                         (groupId, code, message) -> new ConsumerGroupDescribeResponseData.DescribedGroup()
                                 .setGroupId(groupId)
                                 .setErrorCode(code)
@@ -97,7 +102,19 @@ public final class GroupAdminHandlers {
         return value -> values.isEmpty() || values.contains(value);
     }
 
-    private static int encodeOperations(boolean requested) {
-        return requested ? AuthorizedOperations.GROUP_OPERATIONS : AuthorizedOperations.OMITTED;
+    /** Refuses a description that would name a topic which the client may not describe. */
+    private static ConsumerGroupDescribeResponseData.DescribedGroup requireTopics(
+            Permissions permissions, ConsumerGroupDescribeResponseData.DescribedGroup group) {
+        group.members().stream()
+                .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
+                .flatMap(assignment -> assignment.topicPartitions().stream())
+                .forEach(topic -> permissions.requireTopic(topic.topicName(), AclOperation.DESCRIBE));
+        return group;
+    }
+
+    private static int encodeOperations(RequestContext context, String groupId, boolean requested) {
+        return requested
+                ? AuthorizedOperations.describeGroup(context.getPermissions(), groupId)
+                : AuthorizedOperations.OMITTED;
     }
 }

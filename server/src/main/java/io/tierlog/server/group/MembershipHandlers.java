@@ -49,8 +49,15 @@ public final class MembershipHandlers {
         // The request's own error response omits the message, which the consumer shows to its user.
         return GroupRequests.runForEach(
                         List.of(request.data()),
-                        data -> accessGroup(context, data.groupId())
-                                .handleConsumerHeartbeat(describeOrigin(context), data),
+                        data -> {
+                            GroupCoordinator coordinator = accessGroup(context, data.groupId());
+                            if (data.subscribedTopicNames() != null) {
+                                data.subscribedTopicNames()
+                                        .forEach(name ->
+                                                context.getPermissions().requireTopic(name, AclOperation.DESCRIBE));
+                            }
+                            return coordinator.handleConsumerHeartbeat(describeOrigin(context), data);
+                        },
                         (_, code, message) -> new ConsumerGroupHeartbeatResponseData()
                                 .setErrorCode(code)
                                 .setErrorMessage(message))

@@ -7,10 +7,14 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardServices;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -36,14 +40,41 @@ public final class OffsetHandlers {
         // The client may know a new topic or partition before this broker does.
         return services.refreshImageUnless(
                         image -> data.topics().stream().allMatch(topic -> hasPartitions(image, topic)))
-                .thenCompose(_ -> coordinator.commitOffsets(data));
+                .thenCompose(image -> {
+                    List<OffsetCommitResponseData.OffsetCommitResponseTopic> refusedTopics = new ArrayList<>();
+                    List<OffsetCommitRequestData.OffsetCommitRequestTopic> allowedTopics = new ArrayList<>();
+                    for (var topic : data.topics()) {
+                        Errors error = checkTopic(context, image, topic.topicId(), topic.name(), AclOperation.READ);
+                        if (error == Errors.NONE) {
+                            allowedTopics.add(topic);
+                        } else {
+                            refusedTopics.add(new OffsetCommitResponseData.OffsetCommitResponseTopic()
+                                    .setTopicId(topic.topicId())
+                                    .setName(topic.name())
+                                    .setPartitions(topic.partitions().stream()
+                                            .map(partition ->
+                                                    new OffsetCommitResponseData.OffsetCommitResponsePartition()
+                                                            .setPartitionIndex(partition.partitionIndex())
+                                                            .setErrorCode(error.code()))
+                                            .toList()));
+                        }
+                    }
+                    return coordinator
+                            .commitOffsets(data.setTopics(allowedTopics))
+                            .thenApply(response -> {
+                                response.topics().addAll(refusedTopics);
+                                return response;
+                            });
+                });
     }
 
     public CompletableFuture<OffsetFetchResponseData> fetchOffsets(RequestContext context, OffsetFetchRequest request) {
+        MetadataImage image = services.getImage();
         return GroupRequests.runForEach(
                         request.groups(),
                         group -> access.accessGroup(context, group.groupId(), AclOperation.DESCRIBE)
-                                .fetchOffsets(group),
+                                .fetchOffsets(group)
+                                .thenApply(result -> hideOffsets(context, image, result, group.topics() == null)),
                         (group, code, _) ->
                                 OffsetFetchResponse.groupError(group, Errors.forCode(code), request.version()))
                 .thenApply(results -> new OffsetFetchResponse.Builder(results)
@@ -53,8 +84,64 @@ public final class OffsetHandlers {
 
     public CompletableFuture<OffsetDeleteResponseData> deleteOffsets(
             RequestContext context, OffsetDeleteRequest request) {
-        return access.accessGroup(context, request.data().groupId(), AclOperation.DELETE)
-                .deleteOffsets(request.data());
+        GroupCoordinator coordinator =
+                access.accessGroup(context, request.data().groupId(), AclOperation.DELETE);
+        OffsetDeleteRequestData allowedRequest =
+                new OffsetDeleteRequestData().setGroupId(request.data().groupId());
+        List<OffsetDeleteResponseData.OffsetDeleteResponseTopic> refusedTopics = new ArrayList<>();
+        for (var topic : request.data().topics()) {
+            if (context.getPermissions().allowsTopic(topic.name(), AclOperation.READ)) {
+                allowedRequest.topics().add(topic.duplicate());
+            } else {
+                var result = new OffsetDeleteResponseData.OffsetDeleteResponseTopic().setName(topic.name());
+                topic.partitions()
+                        .forEach(partition -> result.partitions()
+                                .add(new OffsetDeleteResponseData.OffsetDeleteResponsePartition()
+                                        .setPartitionIndex(partition.partitionIndex())
+                                        .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code())));
+                refusedTopics.add(result);
+            }
+        }
+        return coordinator.deleteOffsets(allowedRequest).thenApply(response -> {
+            response.topics().addAll(refusedTopics);
+            return response;
+        });
+    }
+
+    /** Replaces the offsets of the topics that the client may not describe by an error, or omits them if it did not name them. */
+    private static OffsetFetchResponseData.OffsetFetchResponseGroup hideOffsets(
+            RequestContext context,
+            MetadataImage image,
+            OffsetFetchResponseData.OffsetFetchResponseGroup group,
+            boolean allTopics) {
+        List<OffsetFetchResponseData.OffsetFetchResponseTopics> topics = new ArrayList<>();
+        for (var topic : group.topics()) {
+            Errors error = checkTopic(
+                    context, image, allTopics ? Uuid.ZERO_UUID : topic.topicId(), topic.name(), AclOperation.DESCRIBE);
+            if (error == Errors.NONE) {
+                topics.add(topic);
+            } else if (!allTopics) {
+                topics.add(topic.setPartitions(topic.partitions().stream()
+                        .map(partition -> new OffsetFetchResponseData.OffsetFetchResponsePartitions()
+                                .setPartitionIndex(partition.partitionIndex())
+                                .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET)
+                                .setErrorCode(error.code()))
+                        .toList()));
+            }
+        }
+        return group.setTopics(topics);
+    }
+
+    /** An unknown id is refused here, because the coordinator's shard may have a newer image that knows it. */
+    private static Errors checkTopic(
+            RequestContext context, MetadataImage image, Uuid topicId, String name, AclOperation operation) {
+        Topic topic = OffsetRequests.findTopic(image, topicId, name);
+        if (topic == null && !topicId.equals(Uuid.ZERO_UUID)) {
+            return Errors.UNKNOWN_TOPIC_ID;
+        }
+        return context.getPermissions().allowsTopic(topic == null ? name : topic.name(), operation)
+                ? Errors.NONE
+                : Errors.TOPIC_AUTHORIZATION_FAILED;
     }
 
     private static boolean hasPartitions(

@@ -7,11 +7,18 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.tierlog.common.security.TlsIdentitySource;
+import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +47,7 @@ public final class ClientConnection {
     private final InetSocketAddress remoteAddress;
     private final ListenerConfig config;
     private final FrameReader frames;
+    private final ClientSession session;
     private final ShardAffinity affinity = new ShardAffinity();
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
 
@@ -54,6 +62,7 @@ public final class ClientConnection {
     private long lastWriteProgressNanos;
     private boolean flushScheduled;
     private boolean throttled;
+    private boolean moving;
     private boolean reading = true;
     private boolean closed;
     private boolean expectsResponses = true;
@@ -64,15 +73,23 @@ public final class ClientConnection {
         this.shard = shard;
         this.config = shard.getConfig();
         this.frames = new FrameReader(config, channel.alloc());
+        this.session = new ClientSession(
+                shard.getSecurity().policy(), remoteAddress.getAddress().getHostAddress());
+        frames.setSmallFramesOnly(!session.isAuthenticated());
     }
 
     public InetSocketAddress getRemoteAddress() {
         return remoteAddress;
     }
 
-    /** Returns the client's identity. The listener does not authenticate. */
-    public KafkaPrincipal getPrincipal() {
-        return KafkaPrincipal.ANONYMOUS;
+    public ClientSession getSession() {
+        return session;
+    }
+
+    /** Lifts the limits on unauthenticated connections. */
+    public void markAuthenticated() {
+        frames.setSmallFramesOnly(false);
+        shard.markAuthenticated(this);
     }
 
     public boolean isClosed() {
@@ -134,7 +151,15 @@ public final class ClientConnection {
 
     /** Hands the accepted channel to its first shard. */
     void register() {
-        channel.config().setRecvByteBufAllocator(new ReadBufferSource());
+        TlsIdentitySource tls = shard.getSecurity().tls();
+        if (tls == null) {
+            channel.config().setRecvByteBufAllocator(new ReadBufferSource());
+        } else {
+            SslHandler handler = tls.getIdentity().publicContext().newHandler(channel.alloc());
+            handler.setHandshakeTimeoutMillis(
+                    shard.getSecurity().authenticationTimeout().toMillis());
+            channel.pipeline().addLast(handler);
+        }
         channel.pipeline().addLast(new ChannelEvents());
         shard.registerChannel(channel);
     }
@@ -230,7 +255,8 @@ public final class ClientConnection {
             if (needsBudget && !closed) {
                 shard.awaitRequestBudget(this);
             }
-            setReading(!hasCompleteFrame && !needsBudget);
+            // A throttled client's requests wait in its socket, where they hold none of the shard's memory.
+            setReading(!hasCompleteFrame && !needsBudget && !throttled);
         } catch (RuntimeException e) {
             shard.reportInvalidRequest(this, e);
             close();
@@ -289,6 +315,7 @@ public final class ClientConnection {
     private void migrateTo(ListenerShard target) {
         migrationTarget = null;
         setReading(false);
+        moving = true;
         chargeInputBytes(0);
         shard.removeConnection(this);
         shard.getMetrics().migratedConnections().increment();
@@ -315,6 +342,7 @@ public final class ClientConnection {
     private final class ChannelEvents extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRegistered(ChannelHandlerContext context) {
+            moving = false;
             lastActivityNanos = shard.getCoarseNanos();
             if (!shard.addConnection(ClientConnection.this)) {
                 close();
@@ -329,7 +357,29 @@ public final class ClientConnection {
             if (closed) {
                 frames.release();
             }
-            processInput();
+            if (moving) {
+                // TLS completes a record that it has begun, even after reading was turned off.
+                frames.retainRemainder(true);
+            } else {
+                processInput();
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+                try {
+                    session.acceptCertificate(context.pipeline()
+                            .get(SslHandler.class)
+                            .engine()
+                            .getSession()
+                            .getPeerPrincipal()
+                            .getName());
+                    markAuthenticated();
+                } catch (SSLPeerUnverifiedException _) {
+                    // A client without a certificate uses SASL.
+                }
+            }
         }
 
         @Override
@@ -339,7 +389,15 @@ public final class ClientConnection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (cause instanceof IOException) {
+            if (cause.getCause() instanceof SSLException failure) {
+                // The message about a record that is not TLS can quote the input.
+                shard.reportInvalidRequest(
+                        ClientConnection.this,
+                        new InvalidRequestException(
+                                failure instanceof NotSslRecordException
+                                        ? "This port requires TLS"
+                                        : "TLS failed: " + failure.getMessage()));
+            } else if (cause instanceof IOException) {
                 LOG.debug("The connection of client={} failed: {}", ClientConnection.this, cause.toString());
             } else {
                 LOG.error(

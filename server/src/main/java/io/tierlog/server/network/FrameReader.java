@@ -36,10 +36,16 @@ final class FrameReader {
 
     private int privateBytes;
     private int lastFrameBytes;
+    private boolean smallFramesOnly;
 
     FrameReader(ListenerConfig config, ByteBufAllocator allocator) {
         this.config = config;
         this.allocator = allocator;
+    }
+
+    /** Limits frames to {@link #SMALL_FRAME_BYTES}, for a client that has not authenticated. */
+    void setSmallFramesOnly(boolean enabled) {
+        smallFramesOnly = enabled;
     }
 
     /** Returns a new reference to the buffer for the next socket read. */
@@ -47,7 +53,7 @@ final class FrameReader {
         if (buffer != null && buffer.isWritable()) {
             return buffer.retain();
         }
-        if (!hasBudget || lastFrameBytes >= LARGE_FRAME_BYTES) {
+        if (!hasBudget || smallFramesOnly || lastFrameBytes >= LARGE_FRAME_BYTES) {
             // What this read receives of a large frame has to be copied.
             return allocator.directBuffer(SMALL_FRAME_BYTES, SMALL_FRAME_BYTES);
         }
@@ -77,6 +83,7 @@ final class FrameReader {
         }
         int frameBytes = buffer.getInt(buffer.readerIndex());
         int maxFrameBytes = isProduceFrame() ? config.maxProduceFrameBytes() : config.maxOtherFrameBytes();
+        maxFrameBytes = smallFramesOnly ? SMALL_FRAME_BYTES : maxFrameBytes;
         if (frameBytes < MIN_FRAME_BYTES || frameBytes > maxFrameBytes) {
             throw new InvalidRequestException("Request size=%d is outside the range from %d to %d bytes"
                     .formatted(frameBytes, MIN_FRAME_BYTES, maxFrameBytes));

@@ -40,22 +40,27 @@ public final class KafkaListener implements AutoCloseable {
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Channel serverChannel = NettyTransport.SERVER_CHANNEL_FACTORY.newChannel();
 
-    private KafkaListener(NodeEnvironment environment, ListenerConfig config, List<Shard> requestShards) {
+    private KafkaListener(
+            NodeEnvironment environment, ListenerConfig config, ListenerSecurity security, List<Shard> requestShards) {
         this.config = config;
         this.metrics = ListenerMetrics.register(environment.metrics());
         this.allocator = environment.allocator();
         this.acceptorLoop = environment.threads().createEventLoop("client-acceptor");
         for (Shard shard : requestShards) {
-            shards.add(new ListenerShard(shards.size(), shards, shard, environment, config, metrics));
+            shards.add(new ListenerShard(shards.size(), shards, shard, environment, config, security, metrics));
         }
         environment.metrics().registerGauge("client_connections", "Open client connections", connectionCount::get);
     }
 
     /** Listens on {@code address}; {@code shards} is in shard order. */
     public static KafkaListener start(
-            NodeEnvironment environment, ListenerConfig config, Endpoint address, List<Shard> shards)
+            NodeEnvironment environment,
+            ListenerConfig config,
+            ListenerSecurity security,
+            Endpoint address,
+            List<Shard> shards)
             throws IOException {
-        KafkaListener listener = new KafkaListener(environment, config, shards);
+        KafkaListener listener = new KafkaListener(environment, config, security, shards);
         listener.bind(address);
         return listener;
     }

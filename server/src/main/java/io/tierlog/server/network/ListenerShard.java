@@ -24,6 +24,8 @@ final class ListenerShard {
     private final EventLoop eventLoop;
     private final RequestProcessor processor;
     private final ListenerConfig config;
+    private final ListenerSecurity security;
+    private final UnauthenticatedConnections unauthenticatedConnections;
     private final ListenerMetrics metrics;
     private final Clock clock;
     private final MemoryBudget requestBudget;
@@ -47,7 +49,10 @@ final class ListenerShard {
             KafkaListener.Shard shard,
             NodeEnvironment environment,
             ListenerConfig config,
+            ListenerSecurity security,
             ListenerMetrics metrics) {
+        this.security = security;
+        this.unauthenticatedConnections = new UnauthenticatedConnections(security);
         this.index = index;
         this.shards = shards;
         this.eventLoop = shard.eventLoop();
@@ -83,13 +88,24 @@ final class ListenerShard {
         NettyEventLoop.unwrap(eventLoop).register(channel);
     }
 
-    /** Returns false if the shard is closed. */
+    /** Returns false if the shard is closed, or has too many unauthenticated connections. */
     boolean addConnection(ClientConnection connection) {
+        if (!closed
+                && !connection.getSession().isAuthenticated()
+                && !unauthenticatedConnections.addConnection(connection, clock.getMonotonicNanos())) {
+            metrics.rejectedConnections().increment();
+            return false;
+        }
         return !closed && connections.add(connection);
+    }
+
+    void markAuthenticated(ClientConnection connection) {
+        unauthenticatedConnections.removeConnection(connection);
     }
 
     void removeConnection(ClientConnection connection) {
         connections.remove(connection);
+        unauthenticatedConnections.removeConnection(connection);
         budgetWaiters.remove(connection);
     }
 
@@ -140,6 +156,10 @@ final class ListenerShard {
         return config;
     }
 
+    ListenerSecurity getSecurity() {
+        return security;
+    }
+
     ListenerMetrics getMetrics() {
         return metrics;
     }
@@ -185,6 +205,7 @@ final class ListenerShard {
         }
         coarseNanos = clock.getMonotonicNanos();
         invalidRequestLogged = false;
+        unauthenticatedConnections.closeExpired(coarseNanos);
         long idleDeadlineNanos = coarseNanos - config.idleTimeout().toNanos();
         connections.stream()
                 .filter(connection -> connection.isIdleSince(idleDeadlineNanos))

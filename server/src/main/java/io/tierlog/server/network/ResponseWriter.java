@@ -39,9 +39,7 @@ public final class ResponseWriter implements Writable {
 
     /** Writes the size prefix, which {@link #endFrame} fills in, and the response header. */
     public void beginFrame(int correlationId, boolean flexibleHeader) {
-        if (fields.capacity() == 0) {
-            fields = allocator.directBuffer(INITIAL_CAPACITY_BYTES);
-        }
+        allocateFields();
         frameSizeIndex = fields.writerIndex();
         fields.writeInt(0);
         frameStartBytes = getSizeBytes();
@@ -53,6 +51,12 @@ public final class ResponseWriter implements Writable {
 
     public void endFrame() {
         fields.setInt(frameSizeIndex, getSizeBytes() - frameStartBytes);
+    }
+
+    /** Writes a frame that has no response header. */
+    public void writeRawFrame(byte[] content) {
+        allocateFields();
+        fields.writeInt(content.length).writeBytes(content);
     }
 
     public void writeMessage(Message message, short version) {
@@ -151,6 +155,12 @@ public final class ResponseWriter implements Writable {
         fields.release();
         insertions.forEach(insertion -> insertion.records().release());
         reset();
+    }
+
+    private void allocateFields() {
+        if (fields.capacity() == 0) {
+            fields = allocator.directBuffer(INITIAL_CAPACITY_BYTES);
+        }
     }
 
     private void reset() {

@@ -5,6 +5,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.BrokerServices;
 import io.tierlog.server.api.FutureExchange;
@@ -14,6 +15,7 @@ import io.tierlog.server.api.ShardServices;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
+import io.tierlog.server.security.AccessRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,7 +37,7 @@ public final class OperatorHandler {
     }
 
     /** Parses the header of an operator request; {@code request} is a heap copy of the frame. */
-    public Exchange parseRequest(ClientConnection connection, ByteBuffer request) {
+    public Exchange parseRequest(ClientConnection connection, Permissions permissions, ByteBuffer request) {
         RequestHeaderData header =
                 new RequestHeaderData(new ByteBufferAccessor(request), OperatorProtocol.REQUEST_HEADER_VERSION);
         byte[] body = new byte[request.remaining()];
@@ -46,7 +48,7 @@ public final class OperatorHandler {
                 header.correlationId(),
                 false,
                 // The description of a large cluster takes too long to encode on a shard.
-                () -> handleRequest(OperatorProtocol.decodeRequest(header.requestApiVersion(), body))
+                () -> handleRequest(permissions, OperatorProtocol.decodeRequest(header.requestApiVersion(), body))
                         .thenCompose(result -> services.getBroker()
                                 .worker()
                                 .submit(() -> createBody(OperatorProtocol.encodeResult(result)))),
@@ -57,7 +59,10 @@ public final class OperatorHandler {
         return writer -> writer.writeByteArray(encoded);
     }
 
-    private CompletableFuture<?> handleRequest(OperatorRequest<?> request) {
+    private CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request) {
+        if (services.requiresAuthentication()) {
+            AccessRules.authorizeOperatorRequest(permissions, request.getClass());
+        }
         return switch (request) {
             case OperatorRequest.DescribeCluster _ -> describeCluster();
             case OperatorRequest.DescribeBroker _ -> describeBroker();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request of the operator API, whose response has the type {@code R}. The simple class name is the operation's name on
  * the wire. To add an operation, add a record here and a
- * case in the broker's handler.
+ * case in the broker's handler, and its permission in {@code AccessRules}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "operation")
 public sealed interface OperatorRequest<R> {

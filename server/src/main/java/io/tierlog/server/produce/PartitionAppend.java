@@ -7,11 +7,13 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.LeaderHint;
 import io.tierlog.storage.batch.RecordBatches;
 import java.util.Objects;
 import java.util.UUID;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +43,12 @@ final class PartitionAppend implements LogService.AppendCallback {
         exchange = owner;
     }
 
-    /** Finds the partition, or throws {@link RequestException}. */
-    PartitionId resolvePartition(MetadataImage image) {
+    /** Finds the partition and checks the permission to write to it, or throws {@link RequestException}. */
+    PartitionId resolvePartition(MetadataImage image, Permissions permissions) {
         UUID topicId = topic.topicId();
         Topic topicById = topicId == null ? null : ImageQueries.requireTopic(image, topicId);
         String name = topicById == null ? Objects.requireNonNull(topic.name()) : topicById.name();
+        permissions.requireTopic(name, AclOperation.WRITE);
         ImageQueries.requireUserTopic(name, "write to");
         partitionId = ImageQueries.requirePartition(
                 topicById == null ? ImageQueries.requireTopic(image, name) : topicById, index);

@@ -60,6 +60,13 @@ final class ProduceCodec {
         return new Header(version, correlationId, transactional, frame.readShort(), frame.readInt());
     }
 
+    /** Returns the client id of a frame whose header {@link #readHeader} has accepted; {@code frameIndex} is where it starts. */
+    static String getClientId(ByteBuf frame, int frameIndex) {
+        int lengthIndex = frameIndex + 2 * Short.BYTES + Integer.BYTES;
+        return frame.toString(
+                lengthIndex + Short.BYTES, Math.max(0, frame.getShort(lengthIndex)), StandardCharsets.UTF_8);
+    }
+
     /** Reads the rest of the request into one entry per partition. */
     static List<PartitionAppend> readPartitions(ByteBuf frame, short version) {
         boolean flexible = version >= FIRST_FLEXIBLE_VERSION;

@@ -5,11 +5,14 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.access.AccessControl;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ShardServices;
 import io.tierlog.server.api.UnsupportedFeatures;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
+import io.tierlog.server.session.ClientQuotas;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -27,6 +30,8 @@ public final class ProduceExchange extends Exchange {
     private static final short ACKS_LEADER = 1;
 
     private final ShardServices services;
+    private final Permissions permissions;
+    private final int frameIndex;
     private final ProduceCodec.Header header;
     private final List<PartitionAppend> appends;
 
@@ -36,10 +41,14 @@ public final class ProduceExchange extends Exchange {
     private boolean appendsStarted;
     private int pendingCount;
     private int throttleTimeMs;
+    private int quotaThrottleTimeMs;
 
     /** Parses {@code frame}, and throws if it is malformed. */
-    public ProduceExchange(ShardServices services, ClientConnection connection, ByteBuf frame) {
+    public ProduceExchange(
+            ShardServices services, ClientConnection connection, Permissions permissions, ByteBuf frame) {
         super(connection);
+        this.permissions = permissions;
+        this.frameIndex = frame.readerIndex();
         this.services = services;
         this.frame = frame;
         this.header = ProduceCodec.readHeader(frame);
@@ -48,6 +57,7 @@ public final class ProduceExchange extends Exchange {
 
     @Override
     protected void start() {
+        chargeQuota();
         if (resolvePartitions()) {
             startAppends();
             return;
@@ -69,7 +79,8 @@ public final class ProduceExchange extends Exchange {
     @Override
     protected void writeResponse(ResponseWriter writer) {
         if (header.acks() != ACKS_NONE) {
-            ProduceCodec.writeResponse(writer, header, appends, throttleTimeMs, services.getImage());
+            ProduceCodec.writeResponse(
+                    writer, header, appends, Math.max(throttleTimeMs, quotaThrottleTimeMs), services.getImage());
         } else if (appends.stream().anyMatch(append -> append.getFailure() != null)) {
             // Without a response, only the disconnection makes the producer refresh its metadata.
             getConnection().close();
@@ -90,11 +101,26 @@ public final class ProduceExchange extends Exchange {
         }
     }
 
+    private void chargeQuota() {
+        AccessControl access = services.getImage().accessControl();
+        if (!access.quotas().isEmpty()) {
+            ClientQuotas.Account account = getConnection()
+                    .getSession()
+                    .selectQuotas(access, ProduceCodec.getClientId(frame, frameIndex))
+                    .produce();
+            quotaThrottleTimeMs =
+                    services.getBroker().security().quotas().chargeBytes(account, frame.writerIndex() - frameIndex);
+            if (quotaThrottleTimeMs > 0) {
+                getConnection().throttleRequests(quotaThrottleTimeMs);
+            }
+        }
+    }
+
     /** Returns whether the current image has every partition. */
     private boolean resolvePartitions() {
         try {
             for (PartitionAppend append : appends) {
-                append.resolvePartition(services.getImage());
+                append.resolvePartition(services.getImage(), permissions);
             }
             return true;
         } catch (RequestException e) {
@@ -123,7 +149,7 @@ public final class ProduceExchange extends Exchange {
         PartitionId partitionId = append.getPartitionId();
         try {
             validateRequest(append);
-            partitionId = partitionId != null ? partitionId : append.resolvePartition(services.getImage());
+            partitionId = partitionId != null ? partitionId : append.resolvePartition(services.getImage(), permissions);
         } catch (RequestException e) {
             append.onFailed(e);
             return null;

@@ -160,6 +160,7 @@ final class ScriptedServer implements AutoCloseable {
                 return KafkaListener.start(
                         environment,
                         config,
+                        ListenerSecurity.DISABLED,
                         new Endpoint("127.0.0.1", ThreadLocalRandom.current().nextInt(5000, 9000)),
                         shards);
             } catch (IOException e) {

@@ -77,19 +77,35 @@ final class SegmentAccess {
                         reader -> store.context.segmentWorker().submit(() -> reader.readPrefix(position.endOffset())));
         store.context
                 .loop()
-                .handleCompletion(prefix, summary -> onPlanned.accept(createTruncation(position, summary)), error -> {
-                    if (!(error instanceof IOException)) {
-                        throw new IllegalStateException("Cannot truncate partition=" + log.getPartitionId(), error);
-                    } else if (last.file.getGeneration() != generation) {
-                        // The file has been repaired, or the log deleted.
-                        planTruncation(position, log.state.findSegment(position.endOffset() - 1), onPlanned, onFailure);
-                    } else if (last.getEndOffset() == position.endOffset()) {
-                        // Only the index was needed, and a segment can do without one.
-                        onPlanned.accept(new LogChange.Truncate(position, last.summary.copyTotals()));
-                    } else {
-                        onFailure.accept(error);
-                    }
-                });
+                .handleCompletion(
+                        prefix,
+                        summary -> {
+                            if (summary.getEndOffset() == position.endOffset()) {
+                                onPlanned.accept(new LogChange.Truncate(position, summary));
+                            } else {
+                                onFailure.accept(new IllegalArgumentException(
+                                        "Cannot truncate partition=%s to %s, which is not a batch boundary"
+                                                .formatted(log.getPartitionId(), position)));
+                            }
+                        },
+                        error -> {
+                            if (!(error instanceof IOException)) {
+                                throw new IllegalStateException(
+                                        "Cannot truncate partition=" + log.getPartitionId(), error);
+                            } else if (last.file.getGeneration() != generation) {
+                                // The file has been repaired, or the log deleted.
+                                planTruncation(
+                                        position,
+                                        log.state.findSegment(position.endOffset() - 1),
+                                        onPlanned,
+                                        onFailure);
+                            } else if (last.getEndOffset() == position.endOffset()) {
+                                // Only the index was needed, and a segment can do without one.
+                                onPlanned.accept(new LogChange.Truncate(position, last.summary.copyTotals()));
+                            } else {
+                                onFailure.accept(error);
+                            }
+                        });
     }
 
     /** Deletes the files of removed {@code segments} once the change that has just been appended is durable. */
@@ -108,14 +124,6 @@ final class SegmentAccess {
                     }
                 },
                 () -> {}));
-    }
-
-    private LogChange createTruncation(LogPosition position, SegmentSummary prefix) {
-        if (prefix.getEndOffset() != position.endOffset()) {
-            throw new IllegalArgumentException("Cannot truncate partition=%s to %s, which is not a batch boundary"
-                    .formatted(log.getPartitionId(), position));
-        }
-        return new LogChange.Truncate(position, prefix);
     }
 
     private void reportDamage(Segment segment, int generation, IOException error) {

@@ -131,8 +131,13 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     }
 
     @Override
+    public int getAppendLimitBytes() {
+        return ring.getCapacityBytes() / 2;
+    }
+
+    @Override
     public boolean hasAppendCapacity(int sizeBytes) {
-        if (sizeBytes > ring.getCapacityBytes() / 2) {
+        if (sizeBytes > getAppendLimitBytes()) {
             throw new IllegalArgumentException("sizeBytes=%d can never fit: the limit is half of tailCacheBytes=%d"
                     .formatted(sizeBytes, ring.getCapacityBytes()));
         }

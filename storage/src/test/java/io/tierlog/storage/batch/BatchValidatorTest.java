@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.RequestException;
-import io.tierlog.storage.FuzzRunner;
+import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.storage.TestBatches;
 import java.util.SplittableRandom;
 import org.apache.kafka.common.compress.Compression;

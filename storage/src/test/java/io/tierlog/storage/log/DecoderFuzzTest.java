@@ -7,7 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.storage.FuzzRunner;
+import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.storage.TestBatches;
 import io.tierlog.storage.batch.RecordBatches;
 import io.tierlog.storage.format.Decoder;

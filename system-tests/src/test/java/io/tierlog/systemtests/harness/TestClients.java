@@ -30,14 +30,21 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Stock clients and common client-side steps for one running cluster. */
 public final class TestClients implements AutoCloseable {
-    private final String bootstrapServers;
+    private final Map<String, Object> connectionProperties;
     private final OperatorClient operatorClient;
     private final Admin admin;
 
     public TestClients(String bootstrapServers) {
-        this.bootstrapServers = bootstrapServers;
-        operatorClient = new OperatorClient(bootstrapServers, Map.of("request.timeout.ms", 10_000));
-        admin = Admin.create(Map.of("bootstrap.servers", bootstrapServers));
+        this(bootstrapServers, Map.of());
+    }
+
+    public TestClients(String bootstrapServers, Map<String, ?> securityProperties) {
+        connectionProperties = new HashMap<>(securityProperties);
+        connectionProperties.put("bootstrap.servers", bootstrapServers);
+        Map<String, Object> operatorProperties = new HashMap<>(connectionProperties);
+        operatorProperties.put("request.timeout.ms", 10_000);
+        operatorClient = new OperatorClient(bootstrapServers, operatorProperties);
+        admin = Admin.create(connectionProperties);
     }
 
     /** Returns the shared admin client; do not close it. */
@@ -51,15 +58,15 @@ public final class TestClients implements AutoCloseable {
 
     /** Returns an idempotent producer with acks=all, unless {@code overrides} say otherwise. */
     public KafkaProducer<String, String> createProducer(Map<String, ?> overrides) {
-        Map<String, Object> properties = new HashMap<>(Map.of("bootstrap.servers", bootstrapServers));
+        Map<String, Object> properties = new HashMap<>(connectionProperties);
         properties.putAll(overrides);
         return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
     }
 
     /** Returns a consumer with auto.offset.reset=none, unless {@code overrides} say otherwise. */
     public KafkaConsumer<String, String> createConsumer(Map<String, ?> overrides) {
-        Map<String, Object> properties =
-                new HashMap<>(Map.of("bootstrap.servers", bootstrapServers, "auto.offset.reset", "none"));
+        Map<String, Object> properties = new HashMap<>(connectionProperties);
+        properties.put("auto.offset.reset", "none");
         properties.putAll(overrides);
         return new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
     }

@@ -140,7 +140,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     public synchronized TestClients getClients() throws IOException {
         if (clients == null) {
-            clients = addResource(new TestClients(getBootstrapServers()));
+            clients = addResource(new TestClients(getBootstrapServers(), directory.createClientProperties()));
         }
         return clients;
     }

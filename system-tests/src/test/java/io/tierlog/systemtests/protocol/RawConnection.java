@@ -25,7 +25,11 @@ public final class RawConnection implements AutoCloseable {
     private int nextCorrelationId;
 
     public RawConnection(Endpoint address) throws IOException {
-        socket = new Socket(address.host(), address.port());
+        this(new Socket(address.host(), address.port()));
+    }
+
+    public RawConnection(Socket connectedSocket) throws IOException {
+        socket = connectedSocket;
         socket.setTcpNoDelay(true);
         socket.setSoTimeout((int) Conditions.TIMEOUT.toMillis());
         input = new DataInputStream(socket.getInputStream());

@@ -24,6 +24,8 @@ public final class BlockCodec {
     /** See journal/object-format.md for the speeds and ratios of the levels. */
     private static final int ZSTD_LEVEL = 1;
 
+    private static final int MAX_ZSTD_HEADER_BYTES = 18;
+
     private final ByteBufAllocator allocator;
     private final Queue<ZstdCompressCtx> idleCompressors = new ConcurrentLinkedQueue<>();
     private final Queue<ZstdDecompressCtx> idleDecompressors = new ConcurrentLinkedQueue<>();
@@ -67,6 +69,8 @@ public final class BlockCodec {
         ByteBuf stored = range.slice(Math.toIntExact(block.position() - rangePosition), block.storedBytes());
         String source = "The block at position=%d of key=%s".formatted(block.position(), key);
         Fields.checkEqual(source, "checksum", Fields.computeChecksum(stored.nioBuffer()), block.checksum());
+        // The size in the footer alone must not reserve memory.
+        Fields.checkEqual(source, "sizeBytes", readContentSize(block, stored), (long) block.sizeBytes());
         ByteBuf contents = allocator.buffer(block.sizeBytes());
         try {
             switch (block.codec()) {
@@ -93,6 +97,17 @@ public final class BlockCodec {
         } finally {
             batches.release();
         }
+    }
+
+    private static long readContentSize(StoredBlock block, ByteBuf stored) {
+        return switch (block.codec()) {
+            case NONE -> block.storedBytes();
+            case ZSTD ->
+                stored.isReadable()
+                        ? Zstd.getFrameContentSize(ByteBufUtil.getBytes(
+                                stored, 0, Math.min(stored.readableBytes(), MAX_ZSTD_HEADER_BYTES)))
+                        : -1;
+        };
     }
 
     private void decompressBlock(ByteBuf stored, ByteBuf contents, int sizeBytes) {

@@ -1,4 +1,4 @@
-package io.tierlog.storage;
+package io.tierlog.simulatedio;
 
 import java.util.concurrent.TimeUnit;
 

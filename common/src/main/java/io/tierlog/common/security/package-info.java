@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.common.security;
+
+import org.jspecify.annotations.NullMarked;

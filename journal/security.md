@@ -1,0 +1,59 @@
+# Authentication and authorization
+
+## Problem
+
+Five kinds of port need authentication, a production node should have about five settings, and the produce path must not pay
+for a feature that is off.
+
+## Between nodes
+
+| Option | Cost |
+|---|---|
+| Mutual TLS | An authority, host names and a list of node subjects on each node; no authentication without encryption; an expired certificate stops replication; a client certificate of the same authority must not pass as a node |
+| SCRAM users in the metadata | Controllers would need the metadata before they can replicate it |
+| One shared secret, proved with HMAC | One setting. Nodes cannot be told apart, and a leak needs a rotation |
+
+The third was built; the others were not, so there are no numbers. With TLS the proof covers the server's certificate, as in the
+`tls-server-end-point` channel binding, so the connecting side needs no trust store. The same secret gives a built-in super user,
+which solves the first administrator, the local launcher's probes and a lost password without a format-time option.
+
+The 12-byte handshake stays in plaintext, and its magic number names the mode. The channel then moves to its shard before TLS starts,
+and a mismatch of settings gets a message instead of a TLS error.
+
+## On the client port
+
+- TLS is a handler in front of the frame reader, which then gives up reading straight into its own buffers. Without TLS the pipeline is unchanged.
+- An `SslHandler` keeps reading until it has a whole record, even with reading turned off. A connection that is moving to another shard
+  therefore only buffers its input until it is registered again.
+- Authentication is one check in the dispatcher, before parsing. Authorization cannot be, because a response has an error for each topic or
+  group. The rule table marks such request types and refuses those that it does not list; a test builds every advertised request from its schema.
+- Permissions are computed from the sorted ACL set without an index, which would be rebuilt on every change, and are cached per connection
+  and topic. A produce request costs one hash lookup per partition.
+- A login first waits for a read barrier. Clients treat a failed login as fatal, so it has to see a user that was just created through
+  another broker, and waiting only for unknown users would reveal who exists.
+- SaslHandshake version 0 was first left out. kafka-python 2.0 and Sarama 1.22 know no other.
+- At the limit of unauthenticated connections, closing the oldest keeps silent clients from locking others out. Doing that at any age could keep
+  a reconnecting fleet from finishing any login, so a connection gets 2 s first.
+
+The verifiers in the bucket's snapshots are not encrypted. A key from the cluster secret would make a restore depend on the secret of the
+snapshot's time, and a reader of the bucket has the records anyway.
+
+## What the fuzzers found
+
+| Input | Effect | Found after |
+|---|---|---|
+| A log reset with a damaged producer snapshot | The follower stopped | 1 seed |
+| A truncation inside a batch | The follower stopped | 1,158 seeds |
+| A range of batches larger than the tail cache | The follower stopped | 3,629 seeds |
+| An empty fragment in the offsets topic | An unchecked exception | 474 seeds |
+| A SCRAM user name of 2,028 characters | A stack overflow on the shard, before any login, in the regular expression of Kafka's parser | A boundary test |
+| A segment footer that claims a block of up to 256 MiB | That much was allocated before the block was looked at | The first run under a memory cap |
+
+The replication parser had checked every length. Its faults were values that passed and then broke a precondition of the storage, so that
+fuzzer mutates the frames of a running simulated cluster instead of calling a decoder.
+
+The storage damage test failed at seed 418,934 because it allowed only one lost batch. That seed corrupts both of the last two frames, which
+no reader can tell from a torn write. The test now requires that the frame of each lost batch was itself corrupted.
+
+The SASL fuzzer at first used credentials with one iteration, which Kafka's SCRAM server refuses. It passed without ever reaching the
+second message; the test with the right password showed that.

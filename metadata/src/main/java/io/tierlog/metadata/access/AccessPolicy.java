@@ -1,0 +1,143 @@
+package io.tierlog.metadata.access;
+
+import io.tierlog.common.security.ClusterSecret;
+import io.tierlog.common.security.NodeSecurity;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who a user is and what it may do, from the metadata and a node's own settings. Thread-safe. */
+public final class AccessPolicy {
+    public static final List<ScramMechanism> MECHANISMS =
+            List.of(ScramMechanism.SCRAM_SHA_512, ScramMechanism.SCRAM_SHA_256);
+    public static final String PRINCIPAL_PREFIX = "User:";
+
+    private static final int ITERATION_COUNT = 4096;
+    private static final int SALT_ENTROPY_BYTES = 16;
+
+    private final ClusterSecret secret;
+    private final Set<String> superUsers;
+    private final Map<ScramMechanism, ScramCredential> nodeCredentials = new EnumMap<>(ScramMechanism.class);
+
+    public AccessPolicy(ClusterSecret secret, List<String> superUsers) {
+        this.secret = secret;
+        this.superUsers = new HashSet<>(superUsers);
+        this.superUsers.add(PRINCIPAL_PREFIX + ClusterSecret.NODE_USER_NAME);
+        byte[] salt = deriveSalt(secret, ClusterSecret.NODE_USER_NAME);
+        for (ScramMechanism mechanism : MECHANISMS) {
+            nodeCredentials.put(
+                    mechanism, createCredential(mechanism, secret.deriveNodePassword(), salt, ITERATION_COUNT));
+        }
+    }
+
+    /** Returns the policy of a node, or null if the node does not authenticate. */
+    public static @Nullable AccessPolicy createForNode(NodeSecurity security) {
+        ClusterSecret secret = security.secret();
+        return secret == null
+                ? null
+                : new AccessPolicy(secret, security.config().superUsers());
+    }
+
+    public static ScramCredential createCredential(
+            ScramMechanism mechanism, String password, byte[] salt, int iterationCount) {
+        try {
+            return deriveCredential(
+                    mechanism,
+                    createFormatter(mechanism).saltedPassword(password, salt, iterationCount),
+                    salt,
+                    iterationCount);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Returns what is stored for {@code saltedPassword}, which must not be empty. */
+    public static ScramCredential deriveCredential(
+            ScramMechanism mechanism, byte[] saltedPassword, byte[] salt, int iterationCount) {
+        try {
+            var keys = createFormatter(mechanism).generateCredential(salt, saltedPassword, iterationCount);
+            Base64.Encoder encoder = Base64.getEncoder();
+            return new ScramCredential(
+                    encoder.encodeToString(salt),
+                    encoder.encodeToString(keys.storedKey()),
+                    encoder.encodeToString(keys.serverKey()),
+                    iterationCount);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Returns the credential of a user. An unknown user gets one that no password matches, so that a login does not reveal who exists. */
+    public ScramCredential getCredential(AccessControl access, String userName, ScramMechanism mechanism) {
+        ScramCredential credential = findCredential(access, userName, mechanism);
+        if (credential != null) {
+            return credential;
+        }
+        byte[] saltedPassword = secret.computeProof("password of an unknown user", new byte[0]);
+        return deriveCredential(mechanism, saltedPassword, deriveSalt(secret, userName + mechanism), ITERATION_COUNT);
+    }
+
+    public boolean hasUser(AccessControl access, String userName) {
+        return MECHANISMS.stream().anyMatch(mechanism -> findCredential(access, userName, mechanism) != null);
+    }
+
+    /** Checks a password against the user's strongest SCRAM credential. It takes milliseconds, so it runs on a worker. */
+    public boolean verifyPassword(AccessControl access, String userName, String password) {
+        if (password.isEmpty()) {
+            return false;
+        }
+        ScramMechanism mechanism = MECHANISMS.stream()
+                .filter(candidate -> findCredential(access, userName, candidate) != null)
+                .findFirst()
+                .orElse(MECHANISMS.getFirst());
+        ScramCredential expected = getCredential(access, userName, mechanism);
+        ScramCredential actual = createCredential(
+                mechanism, password, Base64.getDecoder().decode(expected.salt()), expected.iterationCount());
+        return MessageDigest.isEqual(
+                expected.storedKey().getBytes(StandardCharsets.US_ASCII),
+                actual.storedKey().getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /** Returns whether a user may read metrics and the status page. It takes as long as {@link #verifyPassword}. */
+    public boolean allowsMonitoring(AccessControl access, String userName, String password, String host) {
+        return verifyPassword(access, userName, password)
+                && createPermissions(access, userName, host).allowsCluster(AclOperation.DESCRIBE);
+    }
+
+    public Permissions createPermissions(AccessControl access, String userName, String host) {
+        String principal = PRINCIPAL_PREFIX + userName;
+        return superUsers.contains(principal)
+                ? Permissions.UNRESTRICTED
+                : new Permissions(access.acls(), principal, host);
+    }
+
+    private @Nullable ScramCredential findCredential(AccessControl access, String userName, ScramMechanism mechanism) {
+        return userName.equals(ClusterSecret.NODE_USER_NAME)
+                ? nodeCredentials.get(mechanism)
+                : access.credentials().get(new ScramIdentity(userName, mechanism));
+    }
+
+    /** The salt has the form of those that Kafka's admin client chooses. */
+    private static byte[] deriveSalt(ClusterSecret secret, String name) {
+        byte[] entropy =
+                Arrays.copyOf(secret.computeProof("salt", name.getBytes(StandardCharsets.UTF_8)), SALT_ENTROPY_BYTES);
+        return new BigInteger(1, entropy).toString(Character.MAX_RADIX).getBytes(StandardCharsets.US_ASCII);
+    }
+
+    private static ScramFormatter createFormatter(ScramMechanism mechanism) throws GeneralSecurityException {
+        return new ScramFormatter(org.apache.kafka.common.security.scram.internals.ScramMechanism.forMechanismName(
+                mechanism.mechanismName()));
+    }
+}

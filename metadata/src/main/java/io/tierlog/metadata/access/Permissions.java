@@ -1,0 +1,195 @@
+package io.tierlog.metadata.access;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataLimits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one principal may do from one host under one version of the ACLs, by Kafka's rules: an operation needs a binding
+ * that allows it and none that denies it. Operations are bit sets, indexed by {@link AclOperation#code}. Thread-safe.
+ */
+public final class Permissions {
+    /** For super users, and for every client of a cluster without authentication. */
+    public static final Permissions UNRESTRICTED = new Permissions(null, "", "");
+
+    private static final String WILDCARD = "*";
+    private static final String WILDCARD_PRINCIPAL = "User:*";
+    private static final int ALL_OPERATIONS = -1;
+    private static final int IMPLYING_DESCRIBE =
+            encodeOperations(AclOperation.READ, AclOperation.WRITE, AclOperation.DELETE, AclOperation.ALTER);
+    private static final int MAX_CACHED_TOPICS = 1024;
+
+    private final @Nullable NavigableSet<AclEntry> acls;
+    private final String principal;
+    private final String host;
+    private final Map<String, Integer> operationsByTopic = new ConcurrentHashMap<>();
+
+    Permissions(@Nullable NavigableSet<AclEntry> acls, String principal, String host) {
+        this.acls = acls;
+        this.principal = principal;
+        this.host = host;
+    }
+
+    public static int encodeOperations(AclOperation... operations) {
+        return Arrays.stream(operations)
+                .mapToInt(operation -> 1 << operation.code())
+                .sum();
+    }
+
+    public int getTopicOperations(String topicName) {
+        if (acls == null) {
+            return ALL_OPERATIONS;
+        }
+        Integer cached = operationsByTopic.get(topicName);
+        if (cached != null) {
+            return cached;
+        }
+        int operations = computeOperations(ResourceType.TOPIC, topicName);
+        if (operationsByTopic.size() < MAX_CACHED_TOPICS && topicName.length() <= MetadataLimits.MAX_NAME_LENGTH) {
+            operationsByTopic.put(topicName, operations);
+        }
+        return operations;
+    }
+
+    public int getGroupOperations(String groupId) {
+        return computeOperations(ResourceType.GROUP, groupId);
+    }
+
+    public int getClusterOperations() {
+        return computeOperations(ResourceType.CLUSTER, Resource.CLUSTER_NAME);
+    }
+
+    public boolean allowsTopic(String topicName, AclOperation operation) {
+        return containsOperation(getTopicOperations(topicName), operation);
+    }
+
+    public boolean allowsGroup(String groupId, AclOperation operation) {
+        return containsOperation(getGroupOperations(groupId), operation);
+    }
+
+    public boolean allowsCluster(AclOperation operation) {
+        return containsOperation(getClusterOperations(), operation);
+    }
+
+    /** Returns whether any binding allows writing to a topic, which need not exist. */
+    public boolean hasWriteBinding() {
+        return acls == null
+                || acls.stream()
+                        .anyMatch(acl -> acl.resourceType() == ResourceType.TOPIC
+                                && acl.permissionType() == AclPermissionType.ALLOW
+                                && (acl.operation() == AclOperation.WRITE || acl.operation() == AclOperation.ALL)
+                                && (acl.principal().equals(principal)
+                                        || acl.principal().equals(WILDCARD_PRINCIPAL))
+                                && matchesHost(acl));
+    }
+
+    public void requireTopic(String topicName, AclOperation operation) {
+        if (!allowsTopic(topicName, operation)) {
+            throw createRefusal(Errors.TOPIC_AUTHORIZATION_FAILED, operation, "the topic");
+        }
+    }
+
+    public void requireGroup(String groupId, AclOperation operation) {
+        if (!allowsGroup(groupId, operation)) {
+            throw createRefusal(Errors.GROUP_AUTHORIZATION_FAILED, operation, "the group");
+        }
+    }
+
+    public void requireCluster(AclOperation operation) {
+        if (!allowsCluster(operation)) {
+            throw createRefusal(Errors.CLUSTER_AUTHORIZATION_FAILED, operation, "the cluster");
+        }
+    }
+
+    /** The message omits the resource's name, which a client that sent an id may not know. */
+    private RequestException createRefusal(Errors error, AclOperation operation, String resource) {
+        return new RequestException(
+                error, "principal=%s lacks the permission %s on %s".formatted(principal, operation, resource));
+    }
+
+    private static boolean containsOperation(int operations, AclOperation operation) {
+        return (operations & (1 << operation.code())) != 0;
+    }
+
+    private int computeOperations(ResourceType type, String name) {
+        if (acls == null) {
+            return ALL_OPERATIONS;
+        }
+        List<AclEntry> bindings = new ArrayList<>();
+        collectBindings(acls, type, PatternType.LITERAL, name, bindings);
+        collectBindings(acls, type, PatternType.LITERAL, WILDCARD, bindings);
+        // Every prefix of the name that has bindings sorts at or below it, so each step skips to the next candidate.
+        for (String prefix = name; !prefix.isEmpty(); ) {
+            AclEntry nearest = acls.lower(createLowerBound(type, PatternType.PREFIXED, prefix + "\0", ""));
+            if (nearest == null || nearest.resourceType() != type || nearest.patternType() != PatternType.PREFIXED) {
+                break;
+            }
+            int commonLength =
+                    Arrays.mismatch((prefix + "\1").toCharArray(), (nearest.resourceName() + "\2").toCharArray());
+            if (prefix.startsWith(nearest.resourceName())) {
+                collectBindings(acls, type, PatternType.PREFIXED, nearest.resourceName(), bindings);
+                commonLength = nearest.resourceName().length() - 1;
+            }
+            prefix = prefix.substring(0, Math.clamp(commonLength, 0, prefix.length() - 1));
+        }
+        int allowed = combineOperations(bindings, AclPermissionType.ALLOW);
+        if ((allowed & IMPLYING_DESCRIBE) != 0) {
+            allowed |= 1 << AclOperation.DESCRIBE.code();
+        }
+        if (containsOperation(allowed, AclOperation.ALTER_CONFIGS)) {
+            allowed |= 1 << AclOperation.DESCRIBE_CONFIGS.code();
+        }
+        return allowed & ~combineOperations(bindings, AclPermissionType.DENY);
+    }
+
+    private void collectBindings(
+            NavigableSet<AclEntry> entries,
+            ResourceType type,
+            PatternType pattern,
+            String name,
+            List<AclEntry> bindings) {
+        for (String candidate : List.of(principal, WILDCARD_PRINCIPAL)) {
+            AclEntry end = createLowerBound(type, pattern, name, candidate + "\0");
+            for (AclEntry acl = entries.ceiling(createLowerBound(type, pattern, name, candidate));
+                    acl != null && acl.compareTo(end) < 0;
+                    acl = entries.higher(acl)) {
+                if (matchesHost(acl)) {
+                    bindings.add(acl);
+                }
+            }
+        }
+    }
+
+    private boolean matchesHost(AclEntry acl) {
+        return acl.host().equals(WILDCARD) || acl.host().equals(host);
+    }
+
+    private static int combineOperations(List<AclEntry> bindings, AclPermissionType permissionType) {
+        int operations = 0;
+        for (AclEntry acl : bindings) {
+            if (acl.permissionType() == permissionType) {
+                operations |= acl.operation() == AclOperation.ALL
+                        ? ALL_OPERATIONS
+                        : 1 << acl.operation().code();
+            }
+        }
+        return operations;
+    }
+
+    /** A stored binding has a host, so it sorts after this one. */
+    private static AclEntry createLowerBound(ResourceType type, PatternType pattern, String name, String principal) {
+        return new AclEntry(type, pattern, name, principal, "", AclOperation.UNKNOWN, AclPermissionType.UNKNOWN);
+    }
+}

@@ -1,0 +1,27 @@
+package io.tierlog.server.network;
+
+import io.tierlog.common.security.TlsIdentitySource;
+import io.tierlog.metadata.access.AccessPolicy;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the client listener protects its connections.
+ *
+ * @param tls null for plaintext
+ * @param policy null if clients do not authenticate
+ * @param maxUnauthenticatedConnections for each shard; at the limit, the oldest is closed if it has had a tenth of {@code
+ *     authenticationTimeout}, and otherwise the new one
+ * @param authenticationTimeout the time from the accept to the end of the login
+ */
+public record ListenerSecurity(
+        @Nullable TlsIdentitySource tls,
+        @Nullable AccessPolicy policy,
+        int maxUnauthenticatedConnections,
+        Duration authenticationTimeout) {
+    public static final ListenerSecurity DISABLED = createDefault(null, null);
+
+    public static ListenerSecurity createDefault(@Nullable TlsIdentitySource tls, @Nullable AccessPolicy policy) {
+        return new ListenerSecurity(tls, policy, 2048, Duration.ofSeconds(20));
+    }
+}

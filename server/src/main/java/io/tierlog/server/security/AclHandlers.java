@@ -1,0 +1,133 @@
+package io.tierlog.server.security;
+
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ResponseCollector;
+import io.tierlog.server.api.ShardServices;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.CreateAclsResponseData;
+import org.apache.kafka.common.message.DeleteAclsResponseData;
+import org.apache.kafka.common.message.DescribeAclsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.CreateAclsRequest;
+import org.apache.kafka.common.requests.DeleteAclsRequest;
+import org.apache.kafka.common.requests.DeleteAclsResponse;
+import org.apache.kafka.common.requests.DescribeAclsRequest;
+import org.apache.kafka.common.requests.DescribeAclsResponse;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Answers DescribeAcls, CreateAcls and DeleteAcls. Filters scan all bindings, so they run on the worker. */
+public final class AclHandlers {
+    private final ShardServices services;
+
+    public AclHandlers(ShardServices services) {
+        this.services = services;
+    }
+
+    public CompletableFuture<DescribeAclsResponseData> describeAcls(
+            RequestContext context, DescribeAclsRequest request) {
+        requireAuthentication();
+        return services.refreshImage()
+                .thenCompose(image -> findBindings(image, request.filter()))
+                .thenApply(acls -> new DescribeAclsResponseData()
+                        .setErrorMessage(null)
+                        .setResources(DescribeAclsResponse.aclsResources(
+                                acls.stream().map(AclHandlers::convertToBinding).toList())));
+    }
+
+    public CompletableFuture<CreateAclsResponseData> createAcls(RequestContext context, CreateAclsRequest request) {
+        requireAuthentication();
+        CreateAclsResponseData response = new CreateAclsResponseData();
+        ResponseCollector collector = new ResponseCollector();
+        for (CreateAclsRequestData.AclCreation creation : request.aclCreations()) {
+            var result = new CreateAclsResponseData.AclCreationResult().setErrorMessage(null);
+            response.results().add(result);
+            collector.addOperation(
+                    () -> services.callController(
+                            new ControllerRequest.AlterAcls(List.of(convertToEntry(creation)), List.of())),
+                    (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+        }
+        return collector.completeWith(response);
+    }
+
+    public CompletableFuture<DeleteAclsResponseData> deleteAcls(RequestContext context, DeleteAclsRequest request) {
+        requireAuthentication();
+        return services.confirmImage().thenCompose(image -> {
+            DeleteAclsResponseData response = new DeleteAclsResponseData();
+            ResponseCollector collector = new ResponseCollector();
+            for (AclBindingFilter filter : request.filters()) {
+                var result = new DeleteAclsResponseData.DeleteAclsFilterResult().setErrorMessage(null);
+                response.filterResults().add(result);
+                collector.addOperation(
+                        () -> findBindings(image, filter).thenCompose(this::removeBindings),
+                        acls -> acls.forEach(acl -> result.matchingAcls()
+                                .add(DeleteAclsResponse.matchingAcl(convertToBinding(acl), ApiError.NONE))),
+                        (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+            }
+            return collector.completeWith(response);
+        });
+    }
+
+    private CompletableFuture<List<AclEntry>> removeBindings(List<AclEntry> acls) {
+        CompletableFuture<?> removal = CompletableFuture.completedFuture(true);
+        for (int start = 0; start < acls.size(); start += MetadataLimits.MAX_ACLS_PER_REQUEST) {
+            List<AclEntry> part =
+                    acls.subList(start, Math.min(acls.size(), start + MetadataLimits.MAX_ACLS_PER_REQUEST));
+            removal = removal.thenCompose(
+                    _ -> services.callController(new ControllerRequest.AlterAcls(List.of(), List.copyOf(part))));
+        }
+        return removal.thenApply(_ -> acls);
+    }
+
+    private CompletableFuture<List<AclEntry>> findBindings(MetadataImage image, AclBindingFilter filter) {
+        return services.getBroker()
+                .worker()
+                .submit(() -> image.accessControl().acls().stream()
+                        .filter(acl -> filter.matches(convertToBinding(acl)))
+                        .toList());
+    }
+
+    private void requireAuthentication() {
+        if (!services.requiresAuthentication()) {
+            throw new RequestException(
+                    Errors.SECURITY_DISABLED, "ACLs have no effect, because this broker has no cluster.secret.file");
+        }
+    }
+
+    private static AclEntry convertToEntry(CreateAclsRequestData.AclCreation creation) {
+        ResourceType type = ResourceType.fromCode(creation.resourceType());
+        if (type == ResourceType.CLUSTER && !creation.resourceName().equals(Resource.CLUSTER_NAME)) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST, "The name of the cluster resource is " + Resource.CLUSTER_NAME);
+        }
+        return new AclEntry(
+                type,
+                PatternType.fromCode(creation.resourcePatternType()),
+                creation.resourceName(),
+                creation.principal(),
+                creation.host(),
+                AclOperation.fromCode(creation.operation()),
+                AclPermissionType.fromCode(creation.permissionType()));
+    }
+
+    private static AclBinding convertToBinding(AclEntry acl) {
+        return new AclBinding(
+                new ResourcePattern(acl.resourceType(), acl.resourceName(), acl.patternType()),
+                new AccessControlEntry(acl.principal(), acl.host(), acl.operation(), acl.permissionType()));
+    }
+}

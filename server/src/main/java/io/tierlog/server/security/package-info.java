@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.security;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.session;
+
+import org.jspecify.annotations.NullMarked;
