@@ -196,9 +196,13 @@ public final class PartitionLeader {
 
     /**
      * Gives up the leadership and the ISR if a follower that has every committed record needs damaged batches. They are
-     * then uncommitted, and perhaps no replica can repair them.
+     * then uncommitted, and perhaps no replica can repair them. A follower whose {@code requiredOffset} is committed has an
+     * old disk and cannot take over, so it waits for the repair or the eviction of the segment.
      */
-    void onDamageBlocksFollower(FollowerProgress follower) {
+    void onDamageBlocksFollower(FollowerProgress follower, long requiredOffset) {
+        if (requiredOffset < Math.max(log.getHighWatermark(), replica.getRemoteEndOffset())) {
+            return;
+        }
         if (isr.isMember(follower) || replica.getState().eligibleReplicas().contains(follower.getBrokerId())) {
             ShardContext context = shard.getContext();
             context.controller()

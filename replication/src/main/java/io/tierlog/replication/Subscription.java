@@ -180,7 +180,7 @@ final class Subscription {
                         failure -> {
                             // The segment was evicted, or is damaged and awaits its repair.
                             if (!ended && segment.isDamaged()) {
-                                leader.onDamageBlocksFollower(follower);
+                                leader.onDamageBlocksFollower(follower, sentOffset);
                             }
                             context.loop().schedule(READ_RETRY_INTERVAL, this::requeueEntries);
                             onDone.run();

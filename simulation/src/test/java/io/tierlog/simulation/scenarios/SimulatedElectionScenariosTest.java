@@ -7,6 +7,7 @@ import io.tierlog.simulatedio.PowerLossMode;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.cluster.SimulatedBroker;
+import io.tierlog.storage.LocalSegment;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -147,6 +148,28 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
         cluster.waitUntilHealthy();
         cluster.getBrokers()
                 .forEach(broker -> assertThat(getSyncedOffset(broker)).isEqualTo(committedOffset));
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void keepsALeaderWhoseDamagedSegmentBlocksARolledBackFollower() {
+        startCluster();
+        store.setOutage(true);
+        SimulatedDisk.Snapshot oldDisk = secondFollower.getNode().getDisk().takeSnapshot();
+        while (getLog(leader).getSegments().size() < 6) {
+            producer.produceBatches(10);
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+        firstFollower.getNode().crash();
+        simulation.runUntil(() -> !isIsrMember(firstFollower));
+        secondFollower.getNode().losePower();
+        secondFollower.getNode().getDisk().restoreSnapshot(oldDisk);
+        LocalSegment segment = getLog(leader).getSegments().get(1);
+        leader.getNode().getDisk().truncateFile(segment.getPath(), 100);
+
+        restartBroker(secondFollower);
+        simulation.runUntil(segment::isDamaged);
+        assertNever("the only eligible replica with every record withdrew", Duration.ofSeconds(5), () -> !isIsrMember(leader));
         verifyHistory();
     }
 
