@@ -1,5 +1,6 @@
 package io.tierlog.simulation.client;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
@@ -14,9 +15,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ public final class InvariantChecker {
         private final PartitionHistory history;
         /** The highest high watermark that any replica has had. */
         private long committedOffset;
+
+        /** The metadata drops a gap below the log start offset, possibly before a response across it arrives. */
+        private final Set<OffsetRange> gaps = new LinkedHashSet<>();
 
         private long checkedOffset;
         private @Nullable Partition partition;
@@ -69,6 +75,15 @@ public final class InvariantChecker {
                 "High watermark: a client saw endOffset=%d above committedOffset=%d",
                 endOffset,
                 committedOffset);
+    }
+
+    /** Returns the first offset at or after {@code offset} that {@code partition recover} has never skipped. */
+    public long skipGaps(PartitionId partitionId, long offset) {
+        long nextOffset = offset;
+        for (OffsetRange gap : Objects.requireNonNull(observations.get(partitionId)).gaps) {
+            nextOffset = gap.containsOffset(nextOffset) ? gap.endOffset() : nextOffset;
+        }
+        return nextOffset;
     }
 
     /** Accepts the loss of the records above the remote end offset, after the destruction of every disk. */
@@ -141,6 +156,9 @@ public final class InvariantChecker {
                         "partition={} is now {}",
                         observation.history.getPartitionId().index(),
                         partition.state());
+            }
+            if (partition != previous) {
+                observation.gaps.addAll(partition.remoteLog().gaps());
             }
             observation.partition = partition;
         }

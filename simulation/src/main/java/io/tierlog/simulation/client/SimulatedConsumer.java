@@ -2,7 +2,6 @@ package io.tierlog.simulation.client;
 
 import io.tierlog.broker.ReadSession;
 import io.tierlog.common.PartitionId;
-import io.tierlog.metadata.RemoteLog;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.ClientConnection;
 import io.tierlog.simulation.cluster.SimulatedCluster;
@@ -223,14 +222,13 @@ public final class SimulatedConsumer {
     }
 
     private int checkRecords(PartitionHistory history, ReadSession.PartitionRead read, long fetchOffset) {
-        RemoteLog remoteLog = cluster.getPartition(read.partitionId()).remoteLog();
         long position = fetchOffset;
         int batchCount = 0;
         for (RecordBatch batch :
                 MemoryRecords.readableRecords(read.records().nioBuffer()).batches()) {
             batch.ensureValid();
             batchCount++;
-            position = remoteLog.skipGaps(position);
+            position = checker.skipGaps(read.partitionId(), position);
             history.checkCondition(
                     batch.baseOffset() <= position && position <= batch.lastOffset(),
                     "Expected offset=%d, but got a batch of [%d, %d]",
