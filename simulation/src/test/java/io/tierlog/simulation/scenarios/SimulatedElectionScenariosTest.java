@@ -169,7 +169,10 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
 
         restartBroker(secondFollower);
         simulation.runUntil(segment::isDamaged);
-        assertNever("the only eligible replica with every record withdrew", Duration.ofSeconds(5), () -> !isIsrMember(leader));
+        assertNever(
+                "the only eligible replica with every record withdrew",
+                Duration.ofSeconds(5),
+                () -> !isIsrMember(leader));
         verifyHistory();
     }
 
