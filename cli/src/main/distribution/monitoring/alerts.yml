@@ -88,6 +88,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged local segments"
           description: "They are repaired or evicted by themselves. Check the disk."
+      - alert: TierlogCertificateExpiresSoon
+        expr: tierlog_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          description: "Replace its PEM files. No restart is needed."
       - alert: TierlogEventLoopDelay
         expr: tierlog_event_loop_max_lag_seconds > 0.25
         for: 10m

@@ -102,6 +102,7 @@ public final class BrokerProcess implements AutoCloseable {
                 config,
                 security,
                 broker.getControllerClient(),
+                broker.getControllerClient()::describeControllers,
                 broker.getTiering()::getStatus,
                 broker.getTiering().getVerifier(),
                 environment.threads().createWorker("administration", 1, Threads.Priority.BACKGROUND));

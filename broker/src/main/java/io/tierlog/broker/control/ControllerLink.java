@@ -2,6 +2,7 @@ package io.tierlog.broker.control;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierlog.broker.control.ControllerStatus.State;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.io.Connection;
@@ -67,6 +68,13 @@ final class ControllerLink implements ConnectionHandler {
     @Nullable
     ControllerMessage getStatus() {
         return status;
+    }
+
+    ControllerStatus describeController() {
+        if (status instanceof ControllerMessage.Standby(String haltReason)) {
+            return new ControllerStatus(address, haltReason == null ? State.STANDBY : State.HALTED, haltReason);
+        }
+        return new ControllerStatus(address, status == null ? State.UNREACHABLE : State.ACTIVE, null);
     }
 
     void connect() {

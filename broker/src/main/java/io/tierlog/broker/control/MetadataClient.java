@@ -131,6 +131,14 @@ public final class MetadataClient implements ControllerClient {
         return connected;
     }
 
+    /** Returns the state of each configured controller. */
+    public CompletableFuture<List<ControllerStatus>> describeControllers() {
+        CompletableFuture<List<ControllerStatus>> result = new CompletableFuture<>();
+        loop.execute(() -> result.complete(
+                links.stream().map(ControllerLink::describeController).toList()));
+        return result;
+    }
+
     private void handleTick() {
         if (failed) {
             return;

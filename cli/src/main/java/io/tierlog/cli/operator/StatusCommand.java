@@ -1,6 +1,7 @@
 package io.tierlog.cli.operator;
 
 import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
@@ -46,7 +47,9 @@ public final class StatusCommand extends ClientCommand {
     static String formatStatus(ClusterStatus status) {
         StringBuilder text = new StringBuilder("Cluster %s, generation %d: %s\n"
                 .formatted(status.clusterId(), status.generation(), status.healthy() ? "healthy" : "needs attention"));
-        text.append(formatSummary(status)).append(formatProblems(status.problems()));
+        text.append(formatControllers(status.controllers()))
+                .append(formatSummary(status))
+                .append(formatProblems(status.problems()));
         text.append('\n').append(formatBrokers(status.brokers()));
         List<Topic> topics =
                 status.topics().stream().filter(entry -> !entry.internal()).toList();
@@ -64,6 +67,13 @@ public final class StatusCommand extends ClientCommand {
             }
         }
         return text.toString();
+    }
+
+    private static String formatControllers(List<ControllerStatus> controllers) {
+        return controllers.stream()
+                .map(controller ->
+                        controller.address() + " " + controller.state().name().toLowerCase(Locale.ROOT))
+                .collect(Collectors.joining(", ", "Controllers: ", "\n"));
     }
 
     private static String formatSummary(ClusterStatus status) {
@@ -100,7 +110,7 @@ public final class StatusCommand extends ClientCommand {
                             .limit(MAX_SIMILAR_PROBLEM_COUNT)
                             .forEach(problem -> text.append("\n! ").append(problem.description()));
                     if (group.size() > MAX_SIMILAR_PROBLEM_COUNT) {
-                        text.append("\n! ... and %d more brokers".formatted(group.size() - MAX_SIMILAR_PROBLEM_COUNT));
+                        text.append("\n! ... and %d more nodes".formatted(group.size() - MAX_SIMILAR_PROBLEM_COUNT));
                     }
                     text.append("\n  ").append(action).append('\n');
                 });

@@ -3,6 +3,7 @@ package io.tierlog.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration.Status;
@@ -51,6 +52,7 @@ class ClusterStatusTest {
                         text -> assertThat(text).endsWith("tail is lost: events-1"),
                         text -> assertThat(text).endsWith("writes are refused: events-2"),
                         text -> assertThat(text).endsWith("under-replicated: events-3"),
+                        text -> assertThat(text).endsWith("127.0.0.1:9242 has halted: its log is old"),
                         text -> assertThat(text).startsWith("Broker 1 is down"));
     }
 
@@ -100,6 +102,10 @@ class ClusterStatusTest {
                 NOW_MS,
                 1,
                 controllerReachable,
+                List.of(new ControllerStatus(
+                        new Endpoint("127.0.0.1", 9242),
+                        controllerReachable ? ControllerStatus.State.ACTIVE : ControllerStatus.State.HALTED,
+                        controllerReachable ? null : "its log is old")),
                 List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status)),
                 List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions))));
         return ClusterStatus.joinDescriptions(cluster, broker == null ? Map.of() : Map.of(1, broker));

@@ -1,5 +1,6 @@
 package io.tierlog.server.api;
 
+import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.NodeEnvironment;
@@ -7,6 +8,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.tiering.TieringStatus;
 import io.tierlog.tiering.verify.HistoryVerifier;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -20,6 +22,7 @@ public record BrokerServices(
         NodeConfig config,
         SecurityServices security,
         ControllerClient controller,
+        Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses,
         Supplier<TieringStatus> tieringStatus,
         HistoryVerifier verifier,
         Worker worker) {

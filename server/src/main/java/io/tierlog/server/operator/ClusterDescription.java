@@ -1,5 +1,6 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.BrokerRegistration;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one broker's metadata describes it.
  *
  * @param controllerReachable whether the active controller confirmed the metadata; if false, it may be outdated
+ * @param controllers as the answering broker sees them
  * @param brokers every registered broker, fenced ones included, in id order
  * @param topics in name order, the internal offsets topic included
  */
@@ -20,6 +22,7 @@ public record ClusterDescription(
         long clusterTimeMs,
         int answeringBrokerId,
         boolean controllerReachable,
+        List<ControllerStatus> controllers,
         List<BrokerEntry> brokers,
         List<TopicEntry> topics) {
 

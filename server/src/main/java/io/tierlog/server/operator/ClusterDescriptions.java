@@ -1,5 +1,6 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
@@ -7,19 +8,25 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.Topic;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Converts a metadata image into the operator API's description. */
 final class ClusterDescriptions {
     private ClusterDescriptions() {}
 
-    static ClusterDescription describeImage(MetadataImage image, int answeringBrokerId, boolean controllerReachable) {
+    static ClusterDescription describeImage(
+            MetadataImage image,
+            int answeringBrokerId,
+            boolean controllerReachable,
+            List<ControllerStatus> controllers) {
         return new ClusterDescription(
                 image.clusterId(),
                 image.generation(),
                 image.clusterTimeMs(),
                 answeringBrokerId,
                 controllerReachable,
+                controllers,
                 image.brokers().values().stream()
                         .map(broker -> new ClusterDescription.BrokerEntry(
                                 broker.brokerId(), broker.clientAddress(), broker.rack(), broker.status()))

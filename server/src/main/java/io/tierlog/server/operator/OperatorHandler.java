@@ -83,8 +83,12 @@ public final class OperatorHandler {
         return services.confirmImage().handle((_, failure) -> failure == null).thenCompose(confirmed -> {
             MetadataImage image = services.getImage();
             return services.getBroker()
-                    .worker()
-                    .submit(() -> ClusterDescriptions.describeImage(image, services.getBrokerId(), confirmed));
+                    .controllerStatuses()
+                    .get()
+                    .thenCompose(controllers -> services.getBroker()
+                            .worker()
+                            .submit(() -> ClusterDescriptions.describeImage(
+                                    image, services.getBrokerId(), confirmed, controllers)));
         });
     }
 

@@ -3,6 +3,7 @@ package io.tierlog.server.status;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.system.ParallelCalls;
@@ -31,6 +32,7 @@ public record ClusterStatus(
         boolean healthy,
         boolean controllerReachable,
         List<Problem> problems,
+        List<ControllerStatus> controllers,
         List<Broker> brokers,
         List<Topic> topics) {
 
@@ -119,13 +121,14 @@ public record ClusterStatus(
         List<Topic> topics = cluster.topics().stream()
                 .map(entry -> joinTopic(entry, replicas))
                 .toList();
-        List<Problem> problems = HealthCheck.findProblems(cluster.controllerReachable(), brokers, topics);
+        List<Problem> problems = HealthCheck.findProblems(cluster, brokers, topics);
         return new ClusterStatus(
                 cluster.clusterId(),
                 cluster.generation(),
                 problems.isEmpty(),
                 cluster.controllerReachable(),
                 problems,
+                cluster.controllers(),
                 brokers,
                 topics);
     }

@@ -1,8 +1,10 @@
 package io.tierlog.server.status;
 
+import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.Units;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.PartitionHealth;
+import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.status.ClusterStatus.Broker;
 import io.tierlog.server.status.ClusterStatus.Problem;
 import io.tierlog.server.status.ClusterStatus.Topic;
@@ -25,9 +27,9 @@ final class HealthCheck {
         this.topics = topics;
     }
 
-    static List<Problem> findProblems(boolean controllerReachable, List<Broker> brokers, List<Topic> topics) {
+    static List<Problem> findProblems(ClusterDescription cluster, List<Broker> brokers, List<Topic> topics) {
         HealthCheck check = new HealthCheck(topics);
-        if (!controllerReachable) {
+        if (!cluster.controllerReachable()) {
             check.problems.add(new Problem(
                     "The controllers are unreachable or have no quorum, so this report may be outdated",
                     "Start the stopped controllers. Until then there is no failover and no upload is committed."));
@@ -46,6 +48,7 @@ final class HealthCheck {
                 PartitionHealth.UNDER_REPLICATED,
                 "under-replicated",
                 "Start or replace the stopped brokers. A running follower rejoins by itself.");
+        cluster.controllers().forEach(controller -> check.checkController(controller));
         brokers.forEach(broker -> check.checkBroker(broker));
         return List.copyOf(check.problems);
     }
@@ -68,6 +71,18 @@ final class HealthCheck {
                                     examples,
                                     names.size() > MAX_LISTED_PARTITION_COUNT ? ", ..." : ""),
                     action));
+        }
+    }
+
+    private void checkController(ControllerStatus controller) {
+        String name = "The controller at " + controller.address();
+        if (controller.state() == ControllerStatus.State.UNREACHABLE) {
+            problems.add(
+                    new Problem(
+                            name + " does not answer",
+                            "Start it again before you restart another controller; an empty data directory is allowed. If it was removed, take it out of the brokers' controllers setting."));
+        } else if (controller.state() == ControllerStatus.State.HALTED) {
+            problems.add(new Problem(name + " has halted: " + controller.haltReason(), "See docs/controllers.md."));
         }
     }
 

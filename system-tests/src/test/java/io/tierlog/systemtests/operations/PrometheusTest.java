@@ -8,6 +8,7 @@ import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.SecuredCluster;
 import io.tierlog.systemtests.harness.ServiceProcess;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
@@ -18,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +27,8 @@ import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -36,6 +40,9 @@ class PrometheusTest {
             Programs.REPOSITORY_ROOT.resolve("cli/src/main/distribution/monitoring");
     private static final Path RULES_FILE = MONITORING_DIRECTORY.resolve("alerts.yml");
     private static final Path DASHBOARD_FILE = MONITORING_DIRECTORY.resolve("grafana-dashboard.json");
+
+    /** Only a node with TLS exports it. */
+    private static final String TLS_METRIC = "tierlog_tls_certificate_expiry_timestamp_seconds";
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setControllerCount(1);
@@ -54,7 +61,7 @@ class PrometheusTest {
                 .requireSuccess();
 
         cluster.start();
-        Set<String> exportedNames = new TreeSet<>();
+        Set<String> exportedNames = new TreeSet<>(Set.of(TLS_METRIC));
         for (NodeName node : Monitoring.listServers(cluster)) {
             Monitoring.waitUntilReady(cluster, node);
             String metrics = Monitoring.getPath(cluster, node, "/metrics").body();
@@ -71,7 +78,7 @@ class PrometheusTest {
     void firesTheUploadLagAlertInAStoreOutage() throws Exception {
         TestClients clients = cluster.start();
         clients.createTieredTopic("events", 1);
-        startPrometheus();
+        startPrometheus(Map.of());
         Conditions.waitUntil(
                 "every node is scraped",
                 () -> runQuery("sum(tierlog_ready)").at("/0/value/1").asInt() == 4);
@@ -104,6 +111,23 @@ class PrometheusTest {
                 () -> runQuery("ALERTS{alertname='TierlogNoActiveController'}").size() == 1);
     }
 
+    @Test
+    void scrapesASecuredCluster() throws Exception {
+        SecuredCluster secured = SecuredCluster.start(cluster.setBrokerCount(1));
+        secured.createUser("prometheus");
+        secured.allowOperation("prometheus", AclOperation.DESCRIBE, ResourceType.CLUSTER, "kafka-cluster");
+
+        startPrometheus(Map.of(
+                "scheme", "https",
+                "tls_config",
+                        Map.of("ca_file", secured.authority().getAuthorityFile().toString()),
+                "basic_auth", Map.of("username", "prometheus", "password", SecuredCluster.PASSWORD)));
+
+        Conditions.waitUntil(
+                "both nodes report a valid certificate",
+                () -> runQuery(TLS_METRIC + " > time()").size() == 2);
+    }
+
     private static List<String> findMetricNames(String text) {
         return Pattern.compile("tierlog_\\w+")
                 .matcher(text)
@@ -112,11 +136,14 @@ class PrometheusTest {
                 .toList();
     }
 
-    private void startPrometheus() throws IOException {
+    private void startPrometheus(Map<String, ?> securitySettings) throws IOException {
         List<String> targets = new ArrayList<>();
         for (NodeName node : Monitoring.listServers(cluster)) {
             targets.add(Monitoring.getNodeUri(cluster, node, "/").getAuthority());
         }
+        Map<String, Object> job = new HashMap<>(securitySettings);
+        job.put("job_name", "tierlog");
+        job.put("static_configs", List.of(Map.of("targets", targets)));
         Path directory = cluster.getDirectory().getPath();
         Path configFile = directory.resolve("prometheus.yml");
         Monitoring.MAPPER.writeValue(
@@ -124,12 +151,7 @@ class PrometheusTest {
                 Map.of(
                         "global", Map.of("scrape_interval", "2s", "evaluation_interval", "2s"),
                         "rule_files", List.of(RULES_FILE.toString()),
-                        "scrape_configs",
-                                List.of(Map.of(
-                                        "job_name",
-                                        "tierlog",
-                                        "static_configs",
-                                        List.of(Map.of("targets", targets))))));
+                        "scrape_configs", List.of(job)));
         cluster.addResource(new ServiceProcess(
                 new ProcessBuilder(
                         Programs.findProgram("prometheus"),

@@ -47,7 +47,8 @@ class ReleaseArchiveTest {
 
     @Test
     void manualListsEveryNodeSetting() throws IOException {
-        String manual = Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/operations.md"));
+        String manual = Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/operations.md"))
+                + Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/security.md"));
         assertThat(NodeConfig.getKeys()).allSatisfy(key -> assertThat(manual).contains("`" + key + "`"));
     }
 

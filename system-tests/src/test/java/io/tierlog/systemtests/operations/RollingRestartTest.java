@@ -64,11 +64,17 @@ class RollingRestartTest {
     }
 
     @Test
-    void reportsReadinessOnlyAfterCatchingUp() throws Exception {
+    void reportsStoppedControllerAndReadinessOnlyAfterCatchingUp() throws Exception {
         TestClients clients = cluster.start();
         clients.createTieredTopic(PARTITION.topic(), 1);
         NodeName broker = NodeName.nameBroker(1);
         NodeName controller = NodeName.nameController(1);
+        cluster.stopNodes(controller);
+        String expectedProblem = "The controller at %s does not answer"
+                .formatted(cluster.getLayout().getAddress(controller));
+        Conditions.waitUntil(
+                "status names the controller",
+                () -> cluster.runCommand("status").stdout().contains(expectedProblem));
         cluster.stopNodes(cluster.listNodes(NodeName.Kind.CONTROLLER));
         cluster.killNodes(broker);
 
