@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The settings of one broker.
  *
  * @param replicationListenAddress where the replication listener binds; {@code replicationAddress} is what peers use
- * @param coldResultBytes the memory of one shard for the results of cold reads that await a fetch, per tier
+ * @param coldResultBytes the memory of one shard for the results of cold reads that await a fetch, per tier;
+ *     stalled remote reads have half as much again
  */
 public record BrokerConfig(
         int brokerId,

@@ -1,5 +1,6 @@
 package io.tierlog.broker;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
@@ -8,7 +9,7 @@ import io.tierlog.tiering.TieredLog;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** Answers ListOffsets, with values that no earlier answer of any leader contradicts. */
+/** Answers ListOffsets and OffsetForLeaderEpoch, with values that no earlier answer of any leader contradicts. */
 final class OffsetQueries {
     private static final LogService.ListedOffset NO_OFFSET = new LogService.ListedOffset(-1, -1, -1);
 
@@ -23,6 +24,22 @@ final class OffsetQueries {
         } else {
             // Without an ISR the end of the log is unknown, but the controller can prove what the metadata holds.
             request.awaitController(new ControllerRequest.ReadBarrier(), () -> answerQuery(request, timestamp, false));
+        }
+    }
+
+    /** A client discards its position beyond the answer, so a leader that may be replaced gives only a final one. */
+    static void findEpochEnd(LeaderRequest<LogPosition> request, int requestedEpoch) {
+        Replica replica = request.getReplica();
+        PartitionWriter writer = replica.getWriter();
+        Runnable respond = () -> request.completeRequest(ClientEpochs.findEpochEnd(replica, requestedEpoch));
+        // Until the marker is committed, a successor may commit more records of the previous epoch.
+        if (requestedEpoch <= replica.getState().leaderEpoch()
+                && (writer == null || writer.getLeader().isMarkerCommitted())) {
+            respond.run();
+        } else if (writer != null && writer.getLeader().hasMinimumIsr()) {
+            request.awaitConfirmation(respond);
+        } else {
+            request.awaitController(new ControllerRequest.ReadBarrier(), respond);
         }
     }
 

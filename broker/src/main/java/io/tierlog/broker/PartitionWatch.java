@@ -129,6 +129,11 @@ final class PartitionWatch {
                 && position.lastFetchedEpoch() < current.getState().leaderEpoch()) {
             LogPosition epochEnd = ClientEpochs.findEpochEnd(current, position.lastFetchedEpoch());
             if (epochEnd.endOffset() < position.fetchOffset()) {
+                if (!writer.getLeader().isMarkerCommitted()) {
+                    // A successor with a longer log may have committed these records.
+                    addError(round, Errors.NOT_LEADER_OR_FOLLOWER);
+                    return true;
+                }
                 return addUrgentResult(round, current, Errors.NONE, epochEnd, -1);
             }
         }

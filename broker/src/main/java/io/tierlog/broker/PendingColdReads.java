@@ -17,24 +17,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reads of one shard's consumers from outside the tail cache. A read belongs to a client and an offset, not to a
  * fetch, so a client without a session collects its result with a later fetch. Local and remote reads have separate
- * memory limits, so that a store outage does not block local ones; at a limit, reads wait in arrival order. Owned by the
+ * memory limits, so that a store outage does not block local ones; at a limit, reads wait in arrival order. A remote read
+ * that makes others wait for seconds, for example at a damaged object, starts again under a third limit. Owned by the
  * shard's event loop.
  */
 final class PendingColdReads {
     /** A read that no fetch has waited for during this time is dropped. */
     private static final int EXPIRY_TICKS = 30;
 
+    /** The time after which a remote read yields its memory. It doubles each time, so that a slow read still completes. */
+    private static final int MIN_STALL_TICKS = 50;
+
+    private static final int MAX_STALL_TICKS = 600;
+
     private record Key(String clientKey, PartitionId partitionId, long offset) {}
 
     private final EventLoop loop;
     private final Budget localBudget;
     private final Budget remoteBudget;
+    private final Budget stalledBudget;
     private final Map<Key, Read> reads = new LinkedHashMap<>();
 
     PendingColdReads(EventLoop loop, int limitBytes) {
         this.loop = loop;
         this.localBudget = new Budget(limitBytes);
         this.remoteBudget = new Budget(limitBytes);
+        this.stalledBudget = new Budget(limitBytes / 2);
     }
 
     /** Returns the client's read at {@code offset}, and starts one for up to {@code maxBytes} if there is none. */
@@ -84,13 +92,15 @@ final class PendingColdReads {
     final class Read {
         private final Key key;
         private final Replica replica;
-        private final Budget budget;
+        private Budget budget;
         private final int maxBytes;
         private final List<PartitionWatch> waitingWatches = new ArrayList<>(1);
         private @Nullable CompletableFuture<ByteBuf> future;
         private @Nullable ByteBuf batches;
         private int reservedBytes;
         private int idleTicks;
+        private int runningTicks;
+        private int stallTicks = MIN_STALL_TICKS;
         private boolean removed;
 
         private Read(Key key, Replica replica, Budget budget, int maxBytes) {
@@ -139,17 +149,19 @@ final class PendingColdReads {
                 idleTicks = EXPIRY_TICKS;
                 return;
             }
-            future = replica.getTieredLog()
+            CompletableFuture<ByteBuf> attempt = replica.getTieredLog()
                     .readBatches(
                             key.offset(),
                             replica.getHighWatermark(),
                             maxBytes,
                             replica.isReadOnlyLeader(),
                             key.clientKey());
+            future = attempt;
+            runningTicks = 0;
             loop.handleCompletion(
-                    future,
+                    attempt,
                     result -> {
-                        if (removed) {
+                        if (removed || !attempt.equals(future)) {
                             result.release();
                             return;
                         }
@@ -159,7 +171,11 @@ final class PendingColdReads {
                         notifyWatches();
                         budget.startReads();
                     },
-                    failure -> removeRead());
+                    failure -> {
+                        if (attempt.equals(future)) {
+                            removeRead();
+                        }
+                    });
         }
 
         private void onTick() {
@@ -171,7 +187,25 @@ final class PendingColdReads {
             int expiryTicks = batches != null && !budget.queue.isEmpty() ? EXPIRY_TICKS / 10 : EXPIRY_TICKS;
             if (abandoned || (!awaited && ++idleTicks >= expiryTicks)) {
                 removeRead();
+            } else if (future != null
+                    && !future.isDone()
+                    && !budget.equals(localBudget)
+                    && ++runningTicks >= stallTicks
+                    && !budget.queue.isEmpty()) {
+                yieldMemory();
             }
+        }
+
+        private void yieldMemory() {
+            CompletableFuture<ByteBuf> attempt = Objects.requireNonNull(future);
+            future = null;
+            attempt.cancel(false);
+            reserveBytes(0);
+            budget.startReads();
+            stallTicks = Math.min(2 * stallTicks, MAX_STALL_TICKS);
+            budget = stalledBudget;
+            budget.queue.add(this);
+            budget.startReads();
         }
 
         private void removeRead() {

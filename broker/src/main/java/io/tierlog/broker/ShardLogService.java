@@ -21,6 +21,9 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Routes the calls of one shard's protocol layer to the shards that own the partitions. Owned by the calling shard. */
 final class ShardLogService implements LogService {
+    /** OffsetForLeaderEpoch carries no timeout of its own. */
+    private static final int EPOCH_END_TIMEOUT_MS = 5_000;
+
     private final Shard shard;
     private final List<ShardLink> links;
     private final BatchValidator validator = new BatchValidator();
@@ -117,12 +120,11 @@ final class ShardLogService implements LogService {
 
     @Override
     public CompletableFuture<LogPosition> findEpochEnd(PartitionId partitionId, int leaderEpoch, int requestedEpoch) {
-        Shard owner = getLink(partitionId).owner();
-        return owner.callOnShard(() -> {
-            Replica replica = owner.getReplica(partitionId);
-            replica.checkLeader(leaderEpoch);
-            return CompletableFuture.completedFuture(ClientEpochs.findEpochEnd(replica, requestedEpoch));
-        });
+        return runLeaderRequest(
+                partitionId,
+                leaderEpoch,
+                EPOCH_END_TIMEOUT_MS,
+                (LeaderRequest<LogPosition> request) -> OffsetQueries.findEpochEnd(request, requestedEpoch));
     }
 
     @Override

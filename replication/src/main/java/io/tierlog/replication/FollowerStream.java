@@ -24,6 +24,8 @@ final class FollowerStream implements ConnectionHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerStream.class);
     private static final int KEEPALIVE_TICKS = 3;
     private static final int TIMEOUT_TICKS = 30;
+    /** Bounds the frames that queue behind a full log store, since high watermarks and probes need no credit. */
+    private static final int SPACE_TIMEOUT_TICKS = 100;
 
     private final ShardReplication shard;
     private final ShardContext context;
@@ -41,6 +43,7 @@ final class FollowerStream implements ConnectionHandler {
     private long receivedProbe;
     private int ticksSinceReceive;
     private int ticksSinceSend;
+    private int ticksWaitingForSpace;
     private boolean flushScheduled;
     private boolean waitingForSpace;
 
@@ -81,7 +84,7 @@ final class FollowerStream implements ConnectionHandler {
             closeConnection();
             return false;
         }
-        if (!waitingForSpace && ++ticksSinceReceive >= TIMEOUT_TICKS) {
+        if (waitingForSpace ? ++ticksWaitingForSpace >= SPACE_TIMEOUT_TICKS : ++ticksSinceReceive >= TIMEOUT_TICKS) {
             closeConnection();
         } else if (++ticksSinceSend >= KEEPALIVE_TICKS) {
             requestPull();
@@ -188,6 +191,7 @@ final class FollowerStream implements ConnectionHandler {
 
     private void waitForSpace() {
         waitingForSpace = true;
+        ticksWaitingForSpace = 0;
         context.logStore().runWhenSpaceIsFreed(() -> {
             waitingForSpace = false;
             processFrames();

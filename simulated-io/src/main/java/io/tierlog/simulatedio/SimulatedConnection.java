@@ -58,8 +58,7 @@ final class SimulatedConnection implements Connection {
         if (isClosed || isReset) {
             return;
         }
-        network.sentFrameCount++;
-        network.sentBytes += content.length;
+
         if (content.length > Network.MAX_FRAME_BYTES) {
             reset();
             if (peer != null) {
@@ -68,6 +67,7 @@ final class SimulatedConnection implements Connection {
         } else if (peer == null) {
             framesBeforeConnect.add(content);
         } else {
+            network.countSentBytes(node, peer.node, content.length);
             peer.enqueueFrame(content);
         }
     }

@@ -26,9 +26,8 @@ public final class SimulatedNetwork {
     /** The ends that are open, and those that closed without notifying their peer. */
     final Set<SimulatedConnection> connections = new LinkedHashSet<>();
 
-    long sentFrameCount;
-    long sentBytes;
     BiFunction<Endpoint, byte[], byte[]> frameFilter = (_, frame) -> frame;
+    private final Map<Integer, Long> sentBytesByLink = new HashMap<>();
     private final BitSet blockedLinks = new BitSet();
     private LatencyRange latency = new LatencyRange(50_000, 500_000);
 
@@ -96,12 +95,12 @@ public final class SimulatedNetwork {
         return blockedLinks.get(getLinkIndex(source, target));
     }
 
-    public long getSentFrameCount() {
-        return sentFrameCount;
+    public long getSentBytes(SimulatedNode source, SimulatedNode target) {
+        return sentBytesByLink.getOrDefault(getLinkIndex(source, target), 0L);
     }
 
-    public long getSentBytes() {
-        return sentBytes;
+    void countSentBytes(SimulatedNode source, SimulatedNode target, long sizeBytes) {
+        sentBytesByLink.merge(getLinkIndex(source, target), sizeBytes, Long::sum);
     }
 
     long drawArrivalNanos() {

@@ -5,6 +5,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -91,7 +92,7 @@ public final class OffsetProber {
     private void sendProbe() {
         long earliestOffset = history.getReportedEarliestOffset();
         long latestOffset = history.getReportedLatestOffset();
-        switch (simulation.getRandom().nextInt(4)) {
+        switch (simulation.getRandom().nextInt(5)) {
             case 0 ->
                 listOffset(
                         ListOffsetsRequest.EARLIEST_TIMESTAMP,
@@ -115,12 +116,35 @@ public final class OffsetProber {
                     checker.checkCommitted(partitionId, listed.offset() + 1);
                 });
             }
+            case 2 -> probeEpochEnd();
             default ->
                 listOffset(ListOffsetsRequest.LATEST_TIMESTAMP, listed -> {
                     checker.checkCommitted(partitionId, listed.offset());
                     history.observeLatestOffset(listed.offset(), latestOffset);
                 });
         }
+    }
+
+    /** Validates a consumed position, as a consumer does after a leader change. None may be reported as truncated. */
+    private void probeEpochEnd() {
+        List<Map.Entry<Integer, Long>> positions =
+                List.copyOf(history.getConsumedEndOffsets().entrySet());
+        if (positions.isEmpty()) {
+            return;
+        }
+        Map.Entry<Integer, Long> position =
+                simulation.getRandom().nextBoolean() ? positions.getLast() : cluster.chooseElement(positions);
+        int epoch = position.getKey();
+        long consumedOffset = position.getValue();
+        cluster.callLeader(partitionId, service -> service.findEpochEnd(partitionId, -1, epoch))
+                .thenAccept(epochEnd -> simulation.schedule(
+                        Duration.ZERO,
+                        () -> history.checkCondition(
+                                epochEnd.endOffset() >= consumedOffset,
+                                "epoch=%d was consumed up to offset=%d, but is reported to end at %s",
+                                epoch,
+                                consumedOffset,
+                                epochEnd)));
     }
 
     private void listOffset(long timestamp, Consumer<LogService.ListedOffset> check) {

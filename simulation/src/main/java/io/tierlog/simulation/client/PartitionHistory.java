@@ -14,6 +14,8 @@ public final class PartitionHistory {
     private final PartitionId partitionId;
     private final NavigableMap<Long, Long> recordIdsByOffset = new TreeMap<>();
     private final Map<Long, Long> offsetsByRecordId = new HashMap<>();
+    private final Map<Long, Long> lostRecordIdsByOffset = new HashMap<>();
+    private final NavigableMap<Integer, Long> consumedEndOffsetsByEpoch = new TreeMap<>();
     private long nextRecordId;
     private long nextProducerId;
     private long reportedEarliestOffset;
@@ -54,7 +56,22 @@ public final class PartitionHistory {
                 recordId,
                 offset,
                 knownOffset);
+        checkCondition(
+                lostRecordIdsByOffset.getOrDefault(offset, recordId) == recordId,
+                "The lost offset=%d was reused for recordId=%d",
+                offset,
+                recordId);
         reportedLatestOffset = Math.max(reportedLatestOffset, offset + 1);
+    }
+
+    /** Records that a consumer has read a batch of {@code leaderEpoch} that ends at {@code endOffset}. */
+    public void observeBatchEnd(int leaderEpoch, long endOffset) {
+        consumedEndOffsetsByEpoch.merge(leaderEpoch, endOffset, Math::max);
+    }
+
+    /** Returns how far consumers have read the records of each leader epoch. */
+    public NavigableMap<Integer, Long> getConsumedEndOffsets() {
+        return Collections.unmodifiableNavigableMap(consumedEndOffsetsByEpoch);
     }
 
     /** Returns the observed records. */
@@ -62,10 +79,11 @@ public final class PartitionHistory {
         return Collections.unmodifiableNavigableMap(recordIdsByOffset);
     }
 
-    /** Forgets the records from {@code offset} on, after the destruction of all their copies. */
+    /** Forgets the records from {@code offset} on, after the destruction of all their copies. Their offsets stay taken. */
     public void forgetRecordsFrom(long offset) {
         SortedMap<Long, Long> lostRecords = recordIdsByOffset.tailMap(offset);
         lostRecords.values().forEach(offsetsByRecordId::remove);
+        lostRecordIdsByOffset.putAll(lostRecords);
         lostRecords.clear();
     }
 

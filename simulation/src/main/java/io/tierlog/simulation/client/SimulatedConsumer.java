@@ -1,6 +1,7 @@
 package io.tierlog.simulation.client;
 
 import io.tierlog.broker.ReadSession;
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.ClientConnection;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A consumer that reads some partitions from one broker at a time, with random fetch parameters, with or without a
- * session, and checks every response. It sends no leader epoch, so nothing protects it from a stale leader.
+ * session, and checks every response. It sends no current leader epoch, so nothing protects it from a stale leader.
  */
 public final class SimulatedConsumer {
     private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedConsumer.class);
@@ -37,6 +38,7 @@ public final class SimulatedConsumer {
     private final InvariantChecker checker;
     private final String name;
     private final Map<PartitionId, Long> positions = new LinkedHashMap<>();
+    private final Map<PartitionId, LogPosition> lastBatchEnds = new HashMap<>();
     private final String rack;
     private final boolean usesSession;
     private final Map<PartitionId, Integer> preferredBrokerIds = new HashMap<>();
@@ -127,7 +129,7 @@ public final class SimulatedConsumer {
         int partitionMaxBytes = random.nextInt(4) == 0 ? random.nextInt(2_000) : 1 << 20;
         ReadSession.FetchOptions options = new ReadSession.FetchOptions(
                 random.nextInt(5) == 0 ? 3_000 : 1, maxBytes, random.nextInt(5) == 0 ? 0 : 300, true, rack);
-        Map<PartitionId, Long> updates = new LinkedHashMap<>();
+        Map<PartitionId, LogPosition> updates = new LinkedHashMap<>();
         List<PartitionId> removals = current.sentPositions.keySet().stream()
                 .filter(id -> !current.partitions.contains(id))
                 .sorted()
@@ -136,7 +138,12 @@ public final class SimulatedConsumer {
         for (PartitionId partitionId : current.partitions) {
             Long position = Objects.requireNonNull(positions.get(partitionId));
             if (!position.equals(current.sentPositions.put(partitionId, position)) || !usesSession) {
-                updates.put(partitionId, position);
+                LogPosition batchEnd = lastBatchEnds.get(partitionId);
+                updates.put(
+                        partitionId,
+                        batchEnd != null && batchEnd.endOffset() == position
+                                ? batchEnd
+                                : new LogPosition(-1, position));
             }
         }
         CompletableFuture<List<ReadSession.PartitionRead>> response = current.connection.callBroker(
@@ -145,8 +152,8 @@ public final class SimulatedConsumer {
                             current.readSession != null ? current.readSession : service.openReadSession(name);
                     current.readSession = usesSession ? readSession : null;
                     removals.forEach(readSession::removePartition);
-                    updates.forEach((partitionId, offset) ->
-                            readSession.updatePartition(partitionId, offset, -1, -1, partitionMaxBytes));
+                    updates.forEach((partitionId, position) -> readSession.updatePartition(
+                            partitionId, position.endOffset(), -1, position.epoch(), partitionMaxBytes));
                     CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();
                     readSession.fetchRecords(options, result -> {
                         if (!usesSession) {
@@ -194,6 +201,11 @@ public final class SimulatedConsumer {
                     fetchOffset,
                     read,
                     current.connection.getBrokerId());
+            history.checkCondition(
+                    read.divergingPosition() == null,
+                    "fetchOffset=%d was reported as truncated to %s",
+                    fetchOffset,
+                    read.divergingPosition());
             if (read.error() == Errors.OFFSET_OUT_OF_RANGE) {
                 long logStartOffset =
                         cluster.getPartition(read.partitionId()).remoteLog().logStartOffset();
@@ -245,6 +257,8 @@ public final class SimulatedConsumer {
                 history.observeRecord(logRecord.offset(), logRecord.value().getLong());
             }
             position = batch.nextOffset();
+            history.observeBatchEnd(batch.partitionLeaderEpoch(), position);
+            lastBatchEnds.put(read.partitionId(), new LogPosition(batch.partitionLeaderEpoch(), position));
         }
         positions.replace(read.partitionId(), fetchOffset, position);
         return batchCount;

@@ -2,6 +2,9 @@ package io.tierlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.broker.ReadSession;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.RequestException;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.simulatedio.PowerLossMode;
 import io.tierlog.simulatedio.SimulatedDisk;
@@ -10,6 +13,8 @@ import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.storage.LocalSegment;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** The replication scenarios that depend on one exact moment, or on the loss of unsynced writes. */
@@ -174,6 +179,91 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
                 Duration.ofSeconds(5),
                 () -> !isIsrMember(leader));
         verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void scenario07StaleLeaderReportsNoTruncation() {
+        startCluster();
+        int staleEpoch = getState().leaderEpoch();
+        network.isolate(leader.getNode());
+        simulation.runUntil(() -> getState().hasWritableLeader() && getState().leaderEpoch() > staleEpoch);
+        producer.produceBatches(3);
+        int consumedEpoch = getState().leaderEpoch();
+
+        assertRetriableEpochEnd(leader, consumedEpoch);
+        LogPosition epochEnd =
+                cluster.awaitLeaderCall(partitionId, service -> service.findEpochEnd(partitionId, -1, consumedEpoch));
+        assertThat(epochEnd).isEqualTo(new LogPosition(consumedEpoch, history.getReportedLatestOffset()));
+        verifyHistory();
+    }
+
+    /** The stale leader's log ends before records of the previous epoch that its successor has committed. */
+    @RepeatedTest(SEED_COUNT)
+    void scenario07LeaderWithUncommittedMarkerReportsNoTruncation() {
+        startCluster();
+        store.setOutage(true);
+        int firstEpoch = getState().leaderEpoch();
+        SimulatedBroker staleLeader = cluster.getBroker(getState().replicas().get(1));
+        SimulatedBroker successor = cluster.getBroker(getState().replicas().get(2));
+        network.partition(staleLeader.getNode(), leader.getNode());
+        network.partition(staleLeader.getNode(), successor.getNode());
+        producer.sendBatch();
+        simulation.runUntil(() -> getSyncedOffset(successor) > getSyncedOffset(staleLeader));
+        leader.getNode().losePower();
+        simulation.runUntil(() -> getLog(staleLeader).getLastEpoch() > firstEpoch);
+        network.isolate(staleLeader.getNode());
+        simulation.runUntil(() -> getState().leaderId() == successor.getBrokerId());
+        restartBroker(leader);
+
+        simulation.runUntil(producer::isIdle);
+        readHistory();
+        assertThat(history.getConsumedEndOffsets().get(firstEpoch))
+                .isGreaterThan(getLog(staleLeader).getEpochs().getLast().startOffset());
+
+        assertRetriableEpochEnd(staleLeader, firstEpoch);
+        var fetch = cluster.connectToBroker(staleLeader.getBrokerId())
+                .callBroker(
+                        service -> {
+                            CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();
+                            ReadSession session = service.openReadSession("live");
+                            session.updatePartition(
+                                    partitionId, history.getReportedLatestOffset(), -1, firstEpoch, 1 << 20);
+                            session.fetchRecords(
+                                    new ReadSession.FetchOptions(1, 1 << 20, 0, false, ""), reads::complete);
+                            return reads;
+                        },
+                        OBSERVATION_DURATION);
+        assertThat(simulation.await(fetch)).singleElement().matches(read -> read.divergingPosition() == null);
+        verifyHistory();
+    }
+
+    /** The follower queues what it receives, so the stream must end before that memory grows with the time. */
+    @RepeatedTest(SEED_COUNT / 4)
+    void sendsNothingToFollowerWhoseDiskHangs() {
+        startCluster();
+        stallWal(secondFollower);
+        producer.startProducing(Duration.ofMillis(20));
+        simulation.runFor(OBSERVATION_DURATION);
+        long sentBytes = network.getSentBytes(leader.getNode(), secondFollower.getNode());
+        long latestOffset = history.getReportedLatestOffset();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(history.getReportedLatestOffset()).isGreaterThan(latestOffset);
+        assertThat(network.getSentBytes(leader.getNode(), secondFollower.getNode()))
+                .isPositive()
+                .isEqualTo(sentBytes);
+
+        producer.stopProducing();
+        secondFollower.getNode().resumeWorkers();
+        verifyHistory();
+    }
+
+    private void assertRetriableEpochEnd(SimulatedBroker broker, int epoch) {
+        var answer = cluster.connectToBroker(broker.getBrokerId())
+                .callBroker(service -> service.findEpochEnd(partitionId, -1, epoch), OBSERVATION_DURATION);
+        assertThat(simulation.awaitFailure(answer))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        failure -> assertThat(failure.getError().exception()).isInstanceOf(RetriableException.class));
     }
 
     /** Commits records that only the brokers hold, stops both followers, and returns the high watermark. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -68,7 +69,7 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
         int fetchCount = 120;
         for (int index = 0; index < fetchCount; index++) {
             long startNanos = simulation.getNowNanos();
-            assertThat(fetchFromStart(maxWait))
+            assertThat(simulation.await(startFetch("replay", 0, maxWait)))
                     .allMatch(read ->
                             read.error() == Errors.NONE && !read.records().isReadable());
             assertThat(simulation.getNowNanos() - startNanos).isGreaterThanOrEqualTo(maxWait.toNanos());
@@ -81,6 +82,30 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
         store.setOutage(false);
         simulation.runUntil(() -> getRemoteLog().endOffset() == history.getReportedLatestOffset());
         verifyHistory();
+    }
+
+    /** The readers of the damaged object reserve all the memory that their shard has for remote reads. */
+    @RepeatedTest(SEED_COUNT / 4)
+    void servesIntactObjectsWhileManyReadersWaitAtADamagedOne() {
+        startCluster();
+        cluster.flushPartition(partitionId, false);
+        long intactOffset = getRemoteLog().endOffset();
+        store.getBucket().getKeys().stream()
+                .filter(key -> key.endsWith(".segment"))
+                .toList()
+                .forEach(key -> store.getBucket().corruptObject(key, 0));
+        producer.produceBatches(5);
+        cluster.flushPartition(partitionId, false);
+        simulation.runUntil(() -> getLog(leader).getStartOffset() == history.getReportedLatestOffset());
+
+        Duration maxWait = Duration.ofMinutes(2);
+        var blockedFetches = IntStream.range(0, 20)
+                .mapToObj(index -> startFetch("blocked-" + index, 0, maxWait))
+                .toList();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(simulation.await(startFetch("replay", intactOffset, maxWait.dividedBy(2))))
+                .anyMatch(read -> read.records().isReadable());
+        assertThat(blockedFetches).noneMatch(CompletableFuture::isDone);
     }
 
     /** Lets one upload complete after {@code cutLink} has run for each controller, and returns its key. */
@@ -115,13 +140,14 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
         simulation.runFor(CLEANUP_DURATION);
     }
 
-    private List<ReadSession.PartitionRead> fetchFromStart(Duration maxWait) {
-        return simulation.await(cluster.connectToBroker(getState().leaderId())
+    private CompletableFuture<List<ReadSession.PartitionRead>> startFetch(
+            String clientKey, long offset, Duration maxWait) {
+        return cluster.connectToBroker(getState().leaderId())
                 .callBroker(
                         service -> {
                             CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();
-                            ReadSession session = service.openReadSession("replay");
-                            session.updatePartition(partitionId, 0, -1, -1, 1 << 20);
+                            ReadSession session = service.openReadSession(clientKey);
+                            session.updatePartition(partitionId, offset, -1, -1, 1 << 20);
                             session.fetchRecords(
                                     new ReadSession.FetchOptions(1, 1 << 20, (int) maxWait.toMillis(), false, ""),
                                     result -> {
@@ -130,6 +156,6 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
                                     });
                             return reads;
                         },
-                        maxWait.plusSeconds(5)));
+                        maxWait.plusSeconds(5));
     }
 }
