@@ -39,10 +39,12 @@ leader, 750 and 820 ms after SIGSTOP, and 280 and 300 ms after SIGTERM.
 - Removing a running leader showed two wrong assumptions. Ratis closed the member without calling `notifyServerShutdown`, and
   `submitClientRequestAsync` then blocked the controller's event loop. The closing of the state machine now stops the node, and
   entries are submitted from another thread.
-- A system test killed the leader right after `controller add`, and the two remaining members never elected another. The old members
-  commit both configuration entries without the new one, and Ratis refuses votes until a member has received an append that is not
-  marked as initializing. That flag can even be set on the call that carries the configuration. The receiver now derives the flag
-  from its configuration, and the command returns only when every reachable member knows of the commit.
+- A system test killed the leader right after `controller add`, and the next topic creation timed out. The first guess was an election
+  deadlock, and one exists: the old members commit both configuration entries without the new one, and Ratis refuses votes until a member
+  has received an append that is not marked as initializing. The receiver now derives that flag from its configuration, and the command
+  returns only when every reachable member knows of the commit. But the test still failed in five of seven runs on two loaded CPUs. The
+  timestamps showed that the "timeout" came within 350 ms: the broker had sent the request to the killed controller before it saw the
+  connection close, and reported the unknown outcome at once. A client's change now follows a read barrier, which is safe to repeat.
 
 **Known limit.** With five voters, a leader that is cut off from the restarted member, and so is not among its three reports, still
 counts that member's earlier acknowledgement of an entry that is not committed yet. Three voters are not affected.

@@ -8,12 +8,13 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that wait for a session or for their reply. Each is sent at most once. Owned by the metadata client's loop. */
+/** The requests that wait for a session or for their reply. Only a {@code ReadBarrier} is ever sent twice. Owned by the metadata client's loop. */
 final class RequestTable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_SENT_REQUESTS = 1024;
@@ -50,10 +51,15 @@ final class RequestTable {
         sendWaitingRequests();
     }
 
-    /** Fails the sent requests, whose outcome is now unknown. The others wait for the next session. */
+    /** Fails the sent requests whose outcome is now unknown. Barriers and unsent requests wait for the next session. */
     void detachSession() {
         link = null;
         for (long requestId : List.copyOf(sentRequests.keySet())) {
+            if (Objects.requireNonNull(sentRequests.get(requestId)).request()
+                    instanceof ControllerRequest.ReadBarrier) {
+                waitingRequests.put(requestId, sentRequests.remove(requestId));
+                continue;
+            }
             failRequest(
                     requestId,
                     new TimeoutException(

@@ -66,7 +66,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
         topic.configs()
                 .forEach(config ->
                         settings.put(config.name(), ConfigResources.requireValue(config.name(), config.value())));
-        return services.callController(new ControllerRequest.CreateTopic(
+        return services.callConfirmedController(new ControllerRequest.CreateTopic(
                 topic.name(),
                 topic.numPartitions(),
                 topic.replicationFactor(),

@@ -62,6 +62,14 @@ public final class ShardServices {
         return callController(new ControllerRequest.ReadBarrier()).thenApply(_ -> getImage());
     }
 
+    /**
+     * Sends {@code request} after {@link #confirmImage}. A broker notices a failed controller late, and a change that is sent
+     * to it has an unknown outcome; this way, the change waits for the successor.
+     */
+    public <R> CompletableFuture<R> callConfirmedController(ControllerRequest<R> request) {
+        return confirmImage().thenCompose(_ -> callController(request));
+    }
+
     /** Sends {@code request}. The future fails with {@link RequestException}: REQUEST_TIMED_OUT if the outcome is unknown. */
     public <R> CompletableFuture<R> callController(ControllerRequest<R> request) {
         CompletableFuture<R> result = new CompletableFuture<>();

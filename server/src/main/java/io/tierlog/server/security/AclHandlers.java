@@ -58,7 +58,7 @@ public final class AclHandlers {
             var result = new CreateAclsResponseData.AclCreationResult().setErrorMessage(null);
             response.results().add(result);
             collector.addOperation(
-                    () -> services.callController(
+                    () -> services.callConfirmedController(
                             new ControllerRequest.AlterAcls(List.of(convertToEntry(creation)), List.of())),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }

@@ -91,7 +91,7 @@ public final class CredentialHandlers {
         CompletableFuture<ControllerRequest.Done> result =
                 CompletableFuture.completedFuture(new ControllerRequest.Done());
         for (var change : changes) {
-            result = result.thenCompose(_ -> services.callController(change));
+            result = result.thenCompose(_ -> services.callConfirmedController(change));
         }
         return result;
     }

@@ -69,7 +69,7 @@ public final class QuotaHandlers {
                                     .setEntityName(part.entityName())));
             response.entries().add(result);
             collector.addOperation(
-                    () -> services.callController(
+                    () -> services.callConfirmedController(
                             convertEntry(entry, request.data().validateOnly())),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }

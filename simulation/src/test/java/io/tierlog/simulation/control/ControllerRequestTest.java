@@ -52,6 +52,18 @@ class ControllerRequestTest {
     }
 
     @Test
+    void repeatsBarrierButNoChangeAfterControllerFailure() {
+        ControlPlane cluster = new ControlPlane(1, 3, 3);
+        cluster.createPartition("events");
+        MetadataClient client = cluster.brokers.get(1).client;
+        cluster.quorum.getLeader().losePower();
+        CompletableFuture<?> barrier = client.sendRequest(new ReadBarrier());
+        CompletableFuture<?> creation = client.sendRequest(ControlPlane.buildCreation("late"));
+        assertThat(cluster.simulation.awaitFailure(creation)).isInstanceOf(TimeoutException.class);
+        assertThat(cluster.simulation.await(barrier)).isEqualTo(new ControllerRequest.Done());
+    }
+
+    @Test
     void leaderWithoutQuorumAnswersNeitherBarrierNorRejection() {
         ControlPlane cluster = new ControlPlane(1, 3, 3);
         cluster.createPartition("events");

@@ -58,6 +58,30 @@ class ControllerQuorumTest {
         }
     }
 
+    /** The brokers still have their sessions with the paused controller when the request arrives. */
+    @Test
+    void createsTopicThatIsRequestedDuringControllerFailover() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTieredTopic("before", 1);
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            waitForRole(nodeId, "FOLLOWER", "LEADER");
+        }
+        List<Integer> leaderIds = new ArrayList<>();
+        waitUntil("a controller leads", () -> {
+            for (int nodeId = 1; nodeId <= 3 && leaderIds.isEmpty(); nodeId++) {
+                if (describeController(nodeId).path("role").asText().equals("LEADER")) {
+                    leaderIds.add(nodeId);
+                }
+            }
+            return !leaderIds.isEmpty();
+        });
+        cluster.pauseNodes(nameController(leaderIds.getFirst()));
+
+        clients.createTieredTopic("during", 1);
+        assertThat(clients.produceValues(new TopicPartition("during", 0), List.of("value")))
+                .containsExactly(0L);
+    }
+
     private void waitForRole(int nodeId, String... roles) throws Exception {
         waitUntil(
                 "controller " + nodeId + " has a role in " + List.of(roles),
