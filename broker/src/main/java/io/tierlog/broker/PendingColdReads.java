@@ -100,6 +100,7 @@ final class PendingColdReads {
         private int reservedBytes;
         private int idleTicks;
         private int runningTicks;
+        private int yieldCount;
         private int stallTicks = MIN_STALL_TICKS;
         private boolean removed;
 
@@ -149,19 +150,19 @@ final class PendingColdReads {
                 idleTicks = EXPIRY_TICKS;
                 return;
             }
-            CompletableFuture<ByteBuf> attempt = replica.getTieredLog()
+            future = replica.getTieredLog()
                     .readBatches(
                             key.offset(),
                             replica.getHighWatermark(),
                             maxBytes,
                             replica.isReadOnlyLeader(),
                             key.clientKey());
-            future = attempt;
+            int attemptYieldCount = yieldCount;
             runningTicks = 0;
             loop.handleCompletion(
-                    attempt,
+                    future,
                     result -> {
-                        if (removed || !attempt.equals(future)) {
+                        if (removed || attemptYieldCount != yieldCount) {
                             result.release();
                             return;
                         }
@@ -172,7 +173,7 @@ final class PendingColdReads {
                         budget.startReads();
                     },
                     failure -> {
-                        if (attempt.equals(future)) {
+                        if (attemptYieldCount == yieldCount) {
                             removeRead();
                         }
                     });
@@ -197,9 +198,9 @@ final class PendingColdReads {
         }
 
         private void yieldMemory() {
-            CompletableFuture<ByteBuf> attempt = Objects.requireNonNull(future);
+            yieldCount++;
+            Objects.requireNonNull(future).cancel(false);
             future = null;
-            attempt.cancel(false);
             reserveBytes(0);
             budget.startReads();
             stallTicks = Math.min(2 * stallTicks, MAX_STALL_TICKS);
