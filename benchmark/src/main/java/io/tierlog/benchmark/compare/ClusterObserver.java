@@ -1,5 +1,6 @@
 package io.tierlog.benchmark.compare;
 
+import io.tierlog.benchmark.load.FleetSecurity;
 import io.tierlog.benchmark.load.LoadConfig;
 import io.tierlog.benchmark.load.TopicAdmin;
 import io.tierlog.benchmark.measure.LoadResult;
@@ -64,7 +65,9 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
         faultDelaySeconds = config.faultDelaySeconds;
         // Broker 1 never gets the fault.
         leaders = new LeaderMonitor(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), workspace.basePort), load.getTopic());
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), workspace.basePort),
+                load.getTopic(),
+                new FleetSecurity(load.getClientProperties()));
     }
 
     @Override

@@ -55,6 +55,10 @@ public final class Comparison {
             throw new IllegalArgumentException("--system-rate names %s, but the systems are %s"
                     .formatted(config.systemRates.keySet(), systemDirectories.keySet()));
         }
+        if (config.tlsSystems.contains(KAFKA) || !systemDirectories.keySet().containsAll(config.tlsSystems)) {
+            throw new IllegalArgumentException("--tls-systems=%s must name only Tierlog systems of %s"
+                    .formatted(config.tlsSystems, systemDirectories.keySet()));
+        }
         if (fault != ClusterFault.NONE
                 && (method.hasSeveralSteps() || method.getDurationSeconds() <= config.faultDelaySeconds)) {
             throw new IllegalArgumentException("fault=%s needs a single rate, and a duration above %d s"
@@ -143,13 +147,21 @@ public final class Comparison {
         try (Workspace workspace = new Workspace(directory, config.storeDirectory, logDirectory)) {
             BenchmarkStore store =
                     BenchmarkStore.start(workspace, minioProgram, layout.supportCpus(), config.storeLatencyMs);
+            ClusterSecurity security = config.tlsSystems.contains(name)
+                    ? new ClusterSecurity(workspace.dataDirectory.resolve("certificates"))
+                    : null;
+            Map<String, String> tierlogSettings = new LinkedHashMap<>(config.tierlogSettings);
+            if (security != null) {
+                tierlogSettings.putAll(security.getNodeSettings());
+            }
             Cluster cluster = name.equals(KAFKA)
                     ? KafkaCluster.start(workspace, layout, store, systemDirectory, config.kafkaSettings)
                     : TierlogCluster.start(
-                            workspace, layout, store, systemDirectory.resolve("tierlog"), config.tierlogSettings);
+                            workspace, layout, store, systemDirectory.resolve("tierlog"), tierlogSettings);
             load.setBootstrapServers(IntStream.range(0, CpuLayout.BROKER_COUNT)
                     .mapToObj(index -> "127.0.0.1:" + (workspace.basePort + index))
                     .collect(Collectors.joining(",")));
+            load.setSecurityProperties(security == null ? Map.of() : security.createUser(load.getBootstrapServers()));
             LOG.info("bootstrapServers={}, brokerPids={}", load.getBootstrapServers(), cluster.getBrokers());
             try (ClusterObserver observer =
                     new ClusterObserver(workspace, layout, cluster, store, load, replay, config)) {

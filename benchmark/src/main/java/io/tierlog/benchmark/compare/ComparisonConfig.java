@@ -21,6 +21,13 @@ public final class ComparisonConfig {
                     "kafka, tierlog (this checkout), or NAME=DIRECTORY for another checkout. Ratios refer to the first. Default: ${DEFAULT-VALUE}.")
     List<String> systems = new ArrayList<>();
 
+    @Option(
+            names = "--tls-systems",
+            split = ",",
+            paramLabel = "SYSTEM",
+            description = "The Tierlog systems that run with TLS on every port, SCRAM and ACLs.")
+    List<String> tlsSystems = new ArrayList<>();
+
     @Option(names = "--repeats", description = "Alternating runs of each system. Default: ${DEFAULT-VALUE}.")
     int repeatCount = 1;
 

@@ -1,5 +1,6 @@
 package io.tierlog.benchmark.compare;
 
+import io.tierlog.benchmark.load.FleetSecurity;
 import io.tierlog.benchmark.load.MetadataProbe;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,8 +19,10 @@ final class LeaderMonitor {
 
     private final InetSocketAddress brokerAddress;
     private final String topic;
+    private final FleetSecurity security;
 
-    LeaderMonitor(InetSocketAddress brokerAddress, String topic) {
+    LeaderMonitor(InetSocketAddress brokerAddress, String topic, FleetSecurity security) {
+        this.security = security;
         this.brokerAddress = brokerAddress;
         this.topic = topic;
     }
@@ -49,7 +52,7 @@ final class LeaderMonitor {
 
     private Optional<List<MetadataResponsePartition>> fetchPartitions() {
         try {
-            return MetadataProbe.fetchMetadata(brokerAddress, topic).topics().stream()
+            return MetadataProbe.fetchMetadata(brokerAddress, topic, security).topics().stream()
                     .map(description -> description.partitions())
                     .filter(partitions -> !partitions.isEmpty())
                     .findFirst();

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import javax.net.ssl.SSLException;
@@ -21,18 +20,15 @@ import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
 /** The fleet's TLS and SCRAM, from the settings of a Java client with a PEM trust store. Thread-safe. */
-final class FleetSecurity {
-    static final FleetSecurity PLAINTEXT = new FleetSecurity(Map.of());
+public final class FleetSecurity {
 
     private final @Nullable SslContext channelContext;
     private final @Nullable JdkSslContext socketContext;
     private final @Nullable String hostCheck;
     private final FleetLogin.@Nullable Credentials credentials;
 
-    FleetSecurity(Map<String, Object> clientProperties) {
-        Map<String, Object> properties = new HashMap<>(clientProperties);
-        properties.putIfAbsent("bootstrap.servers", "127.0.0.1:9092");
-        AdminClientConfig config = new AdminClientConfig(properties);
+    public FleetSecurity(Map<String, Object> clientProperties) {
+        AdminClientConfig config = new AdminClientConfig(clientProperties);
         String protocol = config.getString("security.protocol").toUpperCase(Locale.ROOT);
         String algorithm = config.getString("ssl.endpoint.identification.algorithm");
         hostCheck = algorithm == null || algorithm.isEmpty() ? null : algorithm;

@@ -105,6 +105,8 @@ public final class LoadConfig {
             description = "Limit on start-up, and on the wait for records in flight. Default: ${DEFAULT-VALUE}.")
     private long drainTimeoutSeconds = 120;
 
+    private Map<String, String> securityProperties = Map.of();
+
     public LoadConfig(String bootstrapServers, Workload workload) {
         this.bootstrapServers = bootstrapServers;
         this.workload = workload;
@@ -196,6 +198,12 @@ public final class LoadConfig {
 
     public LoadConfig setClientProperty(String key, String value) {
         clientProperties.put(key, value);
+        return this;
+    }
+
+    /** Replaces the client properties that belong to the current cluster's TLS and login. */
+    public LoadConfig setSecurityProperties(Map<String, String> properties) {
+        securityProperties = Map.copyOf(properties);
         return this;
     }
 
@@ -327,6 +335,7 @@ public final class LoadConfig {
         Map<String, Object> properties = new HashMap<>();
         properties.put("bootstrap.servers", bootstrapServers);
         properties.put("enable.metrics.push", "false");
+        properties.putAll(securityProperties);
         properties.putAll(clientProperties);
         return properties;
     }

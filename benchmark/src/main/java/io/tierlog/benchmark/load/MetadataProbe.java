@@ -17,11 +17,7 @@ public final class MetadataProbe {
 
     private MetadataProbe() {}
 
-    public static MetadataResponseData fetchMetadata(InetSocketAddress address, String topic) throws IOException {
-        return fetchMetadata(address, topic, FleetSecurity.PLAINTEXT);
-    }
-
-    static MetadataResponseData fetchMetadata(InetSocketAddress address, String topic, FleetSecurity security)
+    public static MetadataResponseData fetchMetadata(InetSocketAddress address, String topic, FleetSecurity security)
             throws IOException {
         MetadataRequestData request = FleetProtocol.createMetadataRequest(topic);
         try (Socket socket = new Socket()) {

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +57,7 @@ public final class HttpServer {
     private volatile Supplier<Optional<String>> readinessCheck = () -> Optional.of("the node is starting");
 
     /** Owned by the event loop. */
-    private int connectionCount;
+    private final LinkedHashSet<Channel> channels = new LinkedHashSet<>();
 
     private HttpServer(NodeEnvironment environment, NodeSecurity security) {
         this.security = security;
@@ -129,15 +130,15 @@ public final class HttpServer {
     }
 
     private void initializeChannel(Channel channel) {
-        if (connectionCount >= MAX_CONNECTIONS) {
-            channel.close();
-            return;
+        if (channels.size() >= MAX_CONNECTIONS) {
+            // Refusing the new connection would let silent clients fail the probes.
+            channels.removeFirst().close();
         }
-        connectionCount++;
+        channels.add(channel);
         Future<?> timeout = channel.eventLoop()
                 .schedule(() -> channel.close(), CONNECTION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> {
-            connectionCount--;
+            channels.remove(channel);
             timeout.cancel(false);
         });
         TlsIdentitySource tls = security.tls();

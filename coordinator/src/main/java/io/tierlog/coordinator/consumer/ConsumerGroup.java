@@ -79,7 +79,7 @@ public final class ConsumerGroup implements Membership {
                 joining ? joinGroup(origin, request) : requireCurrentMember(request, reportedPartitions);
         boolean changed = updateMember(member, request) || joining;
         member.session.setTimeout(context.getConfig().sessionTimeout().toMillis());
-        updateTargets();
+        updateTargets(origin);
         if (joining) {
             reconciler.trimToTarget(member);
         }
@@ -209,7 +209,7 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public Optional<Set<String>> findSubscribedTopics() {
-        return Optional.of(subscriptions.resolvePartitionCounts().keySet().stream()
+        return Optional.of(subscriptions.resolvePartitionCounts(null).keySet().stream()
                 .map(topicId -> Objects.requireNonNull(context.getImage().getTopic(topicId))
                         .name())
                 .collect(Collectors.toSet()));
@@ -323,8 +323,8 @@ public final class ConsumerGroup implements Membership {
     }
 
     @SuppressWarnings("ReferenceEquality") // Most heartbeats find the same map, and need not compare its entries.
-    private void updateTargets() {
-        SortedMap<UUID, Integer> currentCounts = subscriptions.resolvePartitionCounts();
+    private void updateTargets(RequestOrigin origin) {
+        SortedMap<UUID, Integer> currentCounts = subscriptions.resolvePartitionCounts(origin.topicFilter());
         if (currentCounts != partitionCounts) {
             boolean topicsChanged = !currentCounts.equals(partitionCounts);
             setPartitionCounts(currentCounts);

@@ -5,6 +5,7 @@ import io.tierlog.coordinator.log.GroupRecord.Subscription;
 import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.AclEntry;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class SubscriptionIndex {
         Set<UUID> topicIds = Set.of();
         private final @Nullable TopicPattern pattern;
         private @Nullable Map<String, UUID> resolvedNames;
+        /** The ACLs under which the matches were filtered, or null if they were not. */
+        private @Nullable Set<AclEntry> resolvedAcls;
+
         private final long sizeBytes;
         private int memberCount;
 
@@ -39,16 +44,28 @@ final class SubscriptionIndex {
         }
 
         @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
-        private void resolveTopics(Map<String, UUID> topicIdsByName) {
-            if (resolvedNames != topicIdsByName) {
+        private void resolveTopics(MetadataImage image, @Nullable Predicate<String> topicFilter) {
+            Map<String, UUID> topicIdsByName = image.topicIdsByName();
+            if (resolvedNames != topicIdsByName || needsFiltering(image, topicFilter)) {
                 resolvedNames = topicIdsByName;
-                Stream<String> matches =
-                        pattern == null ? Stream.empty() : pattern.findMatches(topicIdsByName.keySet()).stream();
+                resolvedAcls =
+                        topicFilter == null ? null : image.accessControl().acls();
+                Stream<String> matches = pattern == null
+                        ? Stream.empty()
+                        : pattern.findMatches(topicIdsByName.keySet()).stream()
+                                .filter(name -> topicFilter == null || topicFilter.test(name));
                 topicIds = Stream.concat(subscription.topicNames().stream(), matches)
                         .map(topicIdsByName::get)
                         .filter(Objects::nonNull)
                         .collect(Collectors.toCollection(LinkedHashSet::new));
             }
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        private boolean needsFiltering(MetadataImage image, @Nullable Predicate<String> topicFilter) {
+            return pattern != null
+                    && topicFilter != null
+                    && resolvedAcls != image.accessControl().acls();
         }
     }
 
@@ -56,6 +73,7 @@ final class SubscriptionIndex {
     private final Map<Subscription, Entry> entries = new LinkedHashMap<>();
     private SortedMap<UUID, Integer> partitionCounts = new TreeMap<>();
     private @Nullable Map<UUID, Topic> resolvedTopics;
+    private @Nullable Set<AclEntry> filteredAcls;
 
     SubscriptionIndex(GroupContext context) {
         this.context = context;
@@ -95,15 +113,22 @@ final class SubscriptionIndex {
         }
     }
 
-    /** Updates every entry from the current image, and returns the partition counts of all subscribed topics. */
+    /**
+     * Updates every entry from the current image, and returns the partition counts of all subscribed topics.
+     *
+     * @param topicFilter restricts the matches of regular expressions, if topics or ACLs have changed since the last call
+     *     with a filter; null if the caller is not a member
+     */
     @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
-    SortedMap<UUID, Integer> resolvePartitionCounts() {
+    SortedMap<UUID, Integer> resolvePartitionCounts(@Nullable Predicate<String> topicFilter) {
         MetadataImage image = context.getImage();
-        if (resolvedTopics != image.topics()) {
+        if (resolvedTopics != image.topics()
+                || (topicFilter != null && filteredAcls != image.accessControl().acls())) {
+            filteredAcls = topicFilter == null ? null : image.accessControl().acls();
             resolvedTopics = image.topics();
             SortedMap<UUID, Integer> counts = new TreeMap<>();
             for (Entry entry : entries.values()) {
-                entry.resolveTopics(image.topicIdsByName());
+                entry.resolveTopics(image, topicFilter);
                 entry.topicIds.forEach(topicId -> counts.computeIfAbsent(
                         topicId,
                         _ -> Objects.requireNonNull(image.getTopic(topicId))

@@ -1,4 +1,6 @@
 package io.tierlog.coordinator.membership;
 
-/** The sender of a request, and the version of the request. */
-public record RequestOrigin(String clientId, String clientHost, short version) {}
+import java.util.function.Predicate;
+
+/** The sender of a request, the version of the request, and the names of the topics that the sender may describe. */
+public record RequestOrigin(String clientId, String clientHost, short version, Predicate<String> topicFilter) {}

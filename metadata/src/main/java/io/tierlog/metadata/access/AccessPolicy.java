@@ -29,6 +29,7 @@ public final class AccessPolicy {
 
     private final ClusterSecret secret;
     private final Set<String> superUsers;
+    private final WriterIndex writers = new WriterIndex();
     private final Map<ScramMechanism, ScramCredential> nodeCredentials = new EnumMap<>(ScramMechanism.class);
 
     public AccessPolicy(ClusterSecret secret, List<String> superUsers) {
@@ -120,7 +121,7 @@ public final class AccessPolicy {
         String principal = PRINCIPAL_PREFIX + userName;
         return superUsers.contains(principal)
                 ? Permissions.UNRESTRICTED
-                : new Permissions(access.acls(), principal, host);
+                : new Permissions(access.acls(), writers, principal, host);
     }
 
     private @Nullable ScramCredential findCredential(AccessControl access, String userName, ScramMechanism mechanism) {

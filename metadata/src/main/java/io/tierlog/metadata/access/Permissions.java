@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Permissions {
     /** For super users, and for every client of a cluster without authentication. */
-    public static final Permissions UNRESTRICTED = new Permissions(null, "", "");
+    public static final Permissions UNRESTRICTED = new Permissions(null, new WriterIndex(), "", "");
 
     private static final String WILDCARD = "*";
     private static final String WILDCARD_PRINCIPAL = "User:*";
@@ -32,12 +32,14 @@ public final class Permissions {
     private static final int MAX_CACHED_TOPICS = 1024;
 
     private final @Nullable NavigableSet<AclEntry> acls;
+    private final WriterIndex writers;
     private final String principal;
     private final String host;
     private final Map<String, Integer> operationsByTopic = new ConcurrentHashMap<>();
 
-    Permissions(@Nullable NavigableSet<AclEntry> acls, String principal, String host) {
+    Permissions(@Nullable NavigableSet<AclEntry> acls, WriterIndex writers, String principal, String host) {
         this.acls = acls;
+        this.writers = writers;
         this.principal = principal;
         this.host = host;
     }
@@ -86,13 +88,10 @@ public final class Permissions {
     /** Returns whether any binding allows writing to a topic, which need not exist. */
     public boolean hasWriteBinding() {
         return acls == null
-                || acls.stream()
-                        .anyMatch(acl -> acl.resourceType() == ResourceType.TOPIC
-                                && acl.permissionType() == AclPermissionType.ALLOW
-                                && (acl.operation() == AclOperation.WRITE || acl.operation() == AclOperation.ALL)
-                                && (acl.principal().equals(principal)
-                                        || acl.principal().equals(WILDCARD_PRINCIPAL))
-                                && matchesHost(acl));
+                || writers.containsWriter(acls, principal, WILDCARD)
+                || writers.containsWriter(acls, principal, host)
+                || writers.containsWriter(acls, WILDCARD_PRINCIPAL, WILDCARD)
+                || writers.containsWriter(acls, WILDCARD_PRINCIPAL, host);
     }
 
     public void requireTopic(String topicName, AclOperation operation) {

@@ -58,7 +58,13 @@ public final class MetadataCodec {
     }
 
     public static MetadataImage decodeSnapshot(byte[] bytes) {
-        return decodeValue(bytes, Snapshot.class).toImage();
+        Snapshot snapshot = decodeValue(bytes, Snapshot.class);
+        try {
+            return snapshot.toImage();
+        } catch (RuntimeException e) {
+            // The values can be well formed, but missing or inconsistent.
+            throw new IllegalArgumentException("Cannot decode Snapshot: " + e, e);
+        }
     }
 
     public static byte[] encodeRequest(ControllerRequest<?> request) {

@@ -73,6 +73,7 @@ public final class MembershipHandlers {
         return new RequestOrigin(
                 context.header().clientId(),
                 "/" + context.connection().getRemoteAddress().getAddress().getHostAddress(),
-                context.getVersion());
+                context.getVersion(),
+                name -> context.getPermissions().allowsTopic(name, AclOperation.DESCRIBE));
     }
 }

@@ -3,6 +3,7 @@ package io.tierlog.systemtests.harness;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.tierlog.benchmark.compare.TestAuthority;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.SecurityConfig;

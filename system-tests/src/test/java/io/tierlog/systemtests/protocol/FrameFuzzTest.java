@@ -76,6 +76,7 @@ class FrameFuzzTest {
                         new HashSet<>(clients.getAdmin().listTopics().names().get());
                 topics.remove(untouched.name());
                 clients.getAdmin().deleteTopics(topics).all().get();
+                System.out.println("Passed seed=" + seed);
             }
         }
         Conditions.waitUntil("the requests hold no memory", () -> {
@@ -114,18 +115,21 @@ class FrameFuzzTest {
             if (apiKey == ApiKeys.DELETE_TOPICS && count < REQUESTS_PER_SEED * 0.9) {
                 continue;
             }
-            byte[] frame = requests.createRequest(apiKey);
+            boolean isOperatorRequest = random.nextInt(8) == 0;
+            byte[] frame = isOperatorRequest ? requests.createOperatorRequest() : requests.createRequest(apiKey);
             boolean damaged = random.nextBoolean();
             try (RawConnection connection = new RawConnection(address)) {
                 connection.sendFrame(damaged ? requests.damageRequest(frame) : frame);
-                if (!UNAWAITED_KEYS.contains(apiKey) && !(damaged && apiKey == ApiKeys.FETCH)) {
+                if (isOperatorRequest || (!UNAWAITED_KEYS.contains(apiKey) && !(damaged && apiKey == ApiKeys.FETCH))) {
                     connection.receiveFrame();
                 }
             } catch (EOFException | SocketException _) {
                 // Closing the connection is the answer to a request that cannot be parsed.
             } catch (IOException e) {
                 throw new AssertionError(
-                        "No response to %s in request %d of seed=%d".formatted(apiKey, count, seed), e);
+                        "No response to %s in request %d of seed=%d"
+                                .formatted(isOperatorRequest ? "the operator API" : apiKey, count, seed),
+                        e);
             }
         }
     }

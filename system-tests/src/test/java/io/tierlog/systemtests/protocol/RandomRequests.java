@@ -1,10 +1,19 @@
 package io.tierlog.systemtests.protocol;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierlog.server.operator.OperatorProtocol;
+import io.tierlog.server.operator.OperatorRequest;
+import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
@@ -74,6 +83,34 @@ final class RandomRequests {
         return frame.array();
     }
 
+    /** Returns a request of the operator API whose fields can be missing, or have any value or type. */
+    byte[] createOperatorRequest() {
+        Class<?>[] types = OperatorRequest.class.getPermittedSubclasses();
+        Class<?> type = types[random.nextInt(types.length)];
+        ObjectNode body = JsonNodeFactory.instance.objectNode().put("operation", type.getSimpleName());
+        for (RecordComponent component : type.getRecordComponents()) {
+            // A true flag can stop writes, which is valid but would fail the checks between seeds.
+            if (component.getType() != boolean.class && random.nextInt(8) > 0) {
+                body.set(
+                        component.getName(),
+                        createJsonValue(
+                                random.nextInt(8) > 0
+                                        ? component.getType()
+                                        : List.of(String.class, long.class, Map.class, List.class)
+                                                .get(random.nextInt(4))));
+            }
+        }
+        byte[] json = body.toString().getBytes(StandardCharsets.UTF_8);
+        // The header has the correlation id and an empty client id.
+        return ByteBuffer.allocate(10 + json.length)
+                .putShort(OperatorProtocol.API_KEY)
+                .putShort(OperatorProtocol.VERSION)
+                .putInt(1)
+                .putShort((short) 0)
+                .put(json)
+                .array();
+    }
+
     /** Truncates or extends {@code frame}, or changes a few of its bytes after the API key. */
     byte[] damageRequest(byte[] frame) {
         byte[] damaged =
@@ -129,6 +166,26 @@ final class RandomRequests {
                                 .build(),
                         new SimpleRecord(1, new byte[20]));
             default -> throw new IllegalArgumentException("No generator for type=" + type);
+        };
+    }
+
+    private JsonNode createJsonValue(Class<?> type) {
+        JsonNodeFactory factory = JsonNodeFactory.instance;
+        if (random.nextInt(8) == 0) {
+            return factory.nullNode();
+        }
+        return switch (type.getSimpleName()) {
+            case "String" ->
+                factory.textNode(random.nextBoolean() ? topic.name() : STRINGS.get(random.nextInt(STRINGS.size())));
+            case "UUID" ->
+                factory.textNode(new UUID(
+                                topic.topicId().getMostSignificantBits(),
+                                topic.topicId().getLeastSignificantBits() + random.nextInt(2))
+                        .toString());
+            case "Map" ->
+                factory.objectNode().set(STRINGS.get(random.nextInt(STRINGS.size())), createJsonValue(String.class));
+            case "List" -> factory.arrayNode().add(createJsonValue(String.class));
+            default -> factory.numberNode(createNumber());
         };
     }
 

@@ -3,6 +3,7 @@ package io.tierlog.systemtests.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierlog.benchmark.compare.TestAuthority;
 import io.tierlog.benchmark.load.LoadConfig;
 import io.tierlog.benchmark.load.LoadGenerator;
 import io.tierlog.benchmark.load.Workload;
@@ -18,7 +19,6 @@ import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.SecuredCluster;
-import io.tierlog.systemtests.harness.TestAuthority;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.protocol.RawConnection;
@@ -44,9 +44,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
@@ -225,6 +228,31 @@ class SecuredClusterTest {
     }
 
     @Test
+    void matchesARegularExpressionOnlyWithTopicsThatTheUserMayDescribe() throws Exception {
+        TopicPartition granted = createTopic("route-granted");
+        TopicPartition withheld = createTopic("route-withheld");
+        secured.allowOperation("router", AclOperation.READ, ResourceType.GROUP, "routes");
+        secured.allowOperation("router", AclOperation.READ, ResourceType.TOPIC, granted.topic());
+        try (var consumer = secured.createUser("router")
+                .createConsumer(Map.of("group.id", "routes", "group.protocol", "consumer"))) {
+            consumer.subscribe(new SubscriptionPattern("route-.*"));
+            waitForAssignment(consumer, Set.of(granted));
+            assertThat(secured.clients()
+                            .getAdmin()
+                            .describeConsumerGroups(List.of("routes"))
+                            .all()
+                            .get()
+                            .get("routes")
+                            .members())
+                    .flatExtracting(
+                            member -> member.targetAssignment().orElseThrow().topicPartitions())
+                    .containsExactly(granted);
+            secured.allowOperation("router", AclOperation.READ, ResourceType.TOPIC, withheld.topic());
+            waitForAssignment(consumer, Set.of(granted, withheld));
+        }
+    }
+
+    @Test
     void limitsProducersByUserAndConsumersByClientId() throws Exception {
         TopicPartition partition = createTopic("limited");
         TestClients user = secured.createUser("limited");
@@ -387,6 +415,17 @@ class SecuredClusterTest {
     private static TopicPartition createTopic(String name) throws Exception {
         secured.clients().createTopic(new NewTopic(name, 1, (short) 3));
         return new TopicPartition(name, 0);
+    }
+
+    private static void waitForAssignment(Consumer<?, ?> consumer, Set<TopicPartition> expected) throws Exception {
+        Conditions.waitUntil("the assignment is " + expected, () -> {
+            try {
+                consumer.poll(Duration.ofMillis(100));
+            } catch (TopicAuthorizationException _) {
+                // A new ACL reaches the partition's leader and the coordinator at different times.
+            }
+            return consumer.assignment().equals(expected);
+        });
     }
 
     private static Path getConfigFile() {

@@ -1,4 +1,4 @@
-package io.tierlog.systemtests.harness;
+package io.tierlog.benchmark.compare;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -10,18 +10,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.Callable;
 
-/** A certificate authority that writes PEM files into one directory. */
+/** A certificate authority for benchmarks and tests, which writes PEM files into one directory. */
 public final class TestAuthority {
     private final Path directory;
     private final X509Bundle authority;
 
-    public TestAuthority(Path directory) throws Exception {
+    public TestAuthority(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory);
-        authority = createBuilder("CN=" + directory.getFileName())
+        authority = buildBundle(createBuilder("CN=" + directory.getFileName())
                 .setIsCertificateAuthority(true)
-                .setKeyUsage(true, CertificateBuilder.KeyUsage.keyCertSign)
-                .buildSelfSigned();
+                .setKeyUsage(true, CertificateBuilder.KeyUsage.keyCertSign)::buildSelfSigned);
         Files.writeString(getAuthorityFile(), authority.getCertificatePEM());
     }
 
@@ -30,11 +30,11 @@ public final class TestAuthority {
     }
 
     /** Writes or replaces the certificate of {@code CN=name}, which is valid for loopback, and its key. */
-    public SecurityConfig.TlsFiles issueCertificate(String name) throws Exception {
-        X509Bundle bundle = createBuilder("CN=" + name)
+    public SecurityConfig.TlsFiles issueCertificate(String name) throws IOException {
+        X509Bundle bundle = buildBundle(() -> createBuilder("CN=" + name)
                 .addSanIpAddress("127.0.0.1")
                 .addSanDnsName("localhost")
-                .buildIssuedBy(authority);
+                .buildIssuedBy(authority));
         return new SecurityConfig.TlsFiles(
                 replaceFile(name + ".pem", bundle.getCertificatePEM()),
                 replaceFile(name + ".key", bundle.getPrivateKeyPEM()),
@@ -54,5 +54,13 @@ public final class TestAuthority {
                 .ecp256()
                 .notBefore(Instant.now().minus(Duration.ofHours(1)))
                 .notAfter(Instant.now().plus(Duration.ofDays(2)));
+    }
+
+    private static X509Bundle buildBundle(Callable<X509Bundle> builder) throws IOException {
+        try {
+            return builder.call();
+        } catch (Exception e) {
+            throw new IOException("Cannot create a certificate", e);
+        }
     }
 }
