@@ -12,6 +12,7 @@ import io.tierlog.storage.log.ShardLogStore;
 import io.tierlog.storage.log.ShardPaths;
 import io.tierlog.storage.log.ShardRecovery;
 import io.tierlog.storage.segment.SegmentIo;
+import io.tierlog.storage.segment.SpareFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -27,10 +28,13 @@ public final class DiskStorage implements LocalStorage {
 
     private final DataDirectory directory;
     private final List<ShardLogStore> stores;
+    private final SpareFiles spareFiles;
     private volatile DirectoryMetadata metadata;
 
-    private DiskStorage(DataDirectory directory, DirectoryMetadata metadata, List<ShardLogStore> stores) {
+    private DiskStorage(
+            DataDirectory directory, DirectoryMetadata metadata, List<ShardLogStore> stores, SpareFiles spareFiles) {
         this.directory = directory;
+        this.spareFiles = spareFiles;
         this.metadata = metadata;
         this.stores = stores;
     }
@@ -49,13 +53,17 @@ public final class DiskStorage implements LocalStorage {
             throw new IllegalArgumentException(
                     "shardCount=%d, but there are %d event loops".formatted(config.shardCount(), shardLoops.size()));
         }
-        SegmentIo segmentIo = SegmentIo.create(environment, config);
+        DataDirectory directory = new DataDirectory(environment, config);
+        SpareFiles spareFiles =
+                new SpareFiles(environment, config, directory.getSpareDirectory(), shardLoops.getFirst());
+        spareFiles.expireExistingFiles();
+        SegmentIo segmentIo = SegmentIo.create(environment, config, spareFiles);
         List<ShardContext> contexts = IntStream.range(0, config.shardCount())
                 .mapToObj(index -> ShardContext.create(environment, config, segmentIo, shardLoops.get(index), index))
                 .toList();
         DiskStorage storage;
         try {
-            storage = recoverDirectory(new DataDirectory(environment, config), config, contexts);
+            storage = recoverDirectory(directory, config, contexts);
         } catch (UncheckedIOException e) {
             // Replay treats a checked exception as damage, so failed writes and syncs pass through it unchecked.
             throw new IOException(e.getMessage(), e.getCause());
@@ -64,7 +72,7 @@ public final class DiskStorage implements LocalStorage {
         Metrics metrics = environment.metrics();
         metrics.registerGauge("storage_log_bytes", "Bytes of batches in all local logs", storage::getLogBytes);
         metrics.registerGauge(
-                "storage_overhead_bytes", "Bytes of WAL files and checkpoints", storage::getOverheadBytes);
+                "storage_overhead_bytes", "Bytes of WAL files, checkpoints and spare files", storage::getOverheadBytes);
         return storage;
     }
 
@@ -99,7 +107,7 @@ public final class DiskStorage implements LocalStorage {
 
     @Override
     public long getOverheadBytes() {
-        return stores.stream().mapToLong(ShardLogStore::getOverheadBytes).sum();
+        return stores.stream().mapToLong(ShardLogStore::getOverheadBytes).sum() + spareFiles.getSpareBytes();
     }
 
     /** Intact WALs with the configured layout continue. Any others are replayed, and then replaced by new ones. */
@@ -123,7 +131,8 @@ public final class DiskStorage implements LocalStorage {
                 results.stream().map(ShardRecovery.Result::store).toList();
         directory.removeUnreferencedFiles(
                 metadata, stores.stream().map(ShardLogStore::createCheckpoint).toList());
-        return new DiskStorage(directory, metadata, stores);
+        return new DiskStorage(
+                directory, metadata, stores, contexts.getFirst().segmentIo().spareFiles());
     }
 
     private static List<ShardRecovery.Result> recoverShards(

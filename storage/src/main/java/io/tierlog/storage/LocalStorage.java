@@ -20,6 +20,6 @@ public interface LocalStorage {
     /** Returns the bytes of all batches in all logs. Thread-safe. */
     long getLogBytes();
 
-    /** Returns the bytes that the directory needs besides its batches: the WAL files and checkpoints. */
+    /** Returns the bytes that the directory needs besides its batches: the WAL files, checkpoints and spare files. */
     long getOverheadBytes();
 }

@@ -12,11 +12,14 @@ import java.time.Duration;
  * @param tailCacheBytes the off-heap ring that holds recent batches and buffers WAL writes
  * @param walFileBytes the size of one WAL file
  * @param checkpointBytes the amount of WAL after which a checkpoint starts; appends wait at {@link #getMaxWalBytes}
+ * @param bypassBytes the amount of one log's batches in one WAL write from which they go only to the segment file
  * @param ioBufferBytes the largest single read or write of a segment file
  * @param indexIntervalBytes the distance between entries of a segment's sparse index
  * @param maxOpenFiles the number of segment files that stay open for writing
- * @param flushDelay the time after which cached batches are written to segment files even if the cache has space
- * @param checkpointInterval the time after which a WAL with any change is checkpointed
+ * @param minSpareFileBytes the size from which the file of a deleted segment is kept for reuse
+ * @param maxSpareBytes the limit of those files and of their parts that are not yet overwritten, for all shards together
+ * @param flushDelay the time, or at most twice that, after which cached batches are written to segment files even if the cache has space
+ * @param checkpointInterval the time after which a WAL with any change is checkpointed, and a spare file is deleted
  * @param producerExpiration the cluster time after which an idle producer's state is removed
  * @param maxProducers the number of producers per partition above which the longest idle ones expire early
  */
@@ -26,9 +29,12 @@ public record StorageConfig(
         int tailCacheBytes,
         int walFileBytes,
         long checkpointBytes,
+        int bypassBytes,
         int ioBufferBytes,
         int indexIntervalBytes,
         int maxOpenFiles,
+        long minSpareFileBytes,
+        long maxSpareBytes,
         Duration flushDelay,
         Duration checkpointInterval,
         Duration producerExpiration,
@@ -43,6 +49,7 @@ public record StorageConfig(
         checkBlocks("walFileBytes", walFileBytes, 4);
         checkBlocks("ioBufferBytes", ioBufferBytes, 2);
         checkMinimum("checkpointBytes", checkpointBytes, Disk.BLOCK_SIZE);
+        checkMinimum("bypassBytes", bypassBytes, 1);
         checkMinimum("indexIntervalBytes", indexIntervalBytes, 1);
         checkMinimum("maxOpenFiles", maxOpenFiles, 1);
         checkMinimum("maxProducers", maxProducers, 1);
@@ -57,10 +64,13 @@ public record StorageConfig(
                 shardCount,
                 tailCacheMib * MIB,
                 32 * MIB,
-                Math.max(128L * MIB, 768L * MIB / shardCount),
+                Math.max(128L * MIB, 512L * MIB / shardCount),
+                128 * KIB,
                 2 * MIB,
                 128 * KIB,
                 Math.max(64, 2048 / shardCount),
+                4 * MIB,
+                Long.MAX_VALUE,
                 Duration.ofSeconds(5),
                 Duration.ofSeconds(60),
                 producerExpiration,
@@ -75,9 +85,12 @@ public record StorageConfig(
                 64 * KIB,
                 32 * KIB,
                 128 * KIB,
+                2 * KIB,
                 8 * KIB,
                 512,
                 4,
+                KIB,
+                256 * KIB,
                 Duration.ofSeconds(2),
                 Duration.ofSeconds(10),
                 producerExpiration,
@@ -96,6 +109,11 @@ public record StorageConfig(
         return 2L * ioBufferBytes;
     }
 
+    /** Returns the amount of all logs' unflushed batches above which the oldest are written to their segment files. */
+    public long getMaxUnflushedBytes() {
+        return Math.min(tailCacheBytes / 4, checkpointBytes / 2);
+    }
+
     /** Returns the amount of WAL since the last completed checkpoint at which appends wait. */
     public long getMaxWalBytes() {
         return MAX_WAL_CHECKPOINTS * checkpointBytes;
@@ -103,27 +121,37 @@ public record StorageConfig(
 
     /**
      * Returns this configuration with smaller WALs if they could otherwise take more than about a sixth of {@code
-     * capacityBytes}. Checkpoints then become more frequent, down to one per MiB.
+     * capacityBytes}. Checkpoints then become more frequent, down to one per MiB. Spare files get a sixteenth of it.
      */
     public StorageConfig limitToCapacity(long capacityBytes) {
         long limitBytes = Math.max(MIB, capacityBytes / 6 / shardCount / MAX_WAL_CHECKPOINTS);
-        if (limitBytes >= checkpointBytes) {
-            return this;
-        }
-        int fileBytes = (int) Math.min(walFileBytes, Long.highestOneBit(limitBytes / 4));
-        return withWalSizes(shardCount, tailCacheBytes, fileBytes, limitBytes);
+        boolean isLimited = limitBytes < checkpointBytes;
+        return withSizes(
+                shardCount,
+                tailCacheBytes,
+                isLimited ? (int) Math.min(walFileBytes, Long.highestOneBit(limitBytes / 4)) : walFileBytes,
+                Math.min(limitBytes, checkpointBytes),
+                Math.min(maxSpareBytes, capacityBytes / 16));
     }
 
     public StorageConfig withWalSizes(int shardCount, int tailCacheBytes, int walFileBytes, long checkpointBytes) {
+        return withSizes(shardCount, tailCacheBytes, walFileBytes, checkpointBytes, maxSpareBytes);
+    }
+
+    private StorageConfig withSizes(
+            int shardCount, int tailCacheBytes, int walFileBytes, long checkpointBytes, long maxSpareBytes) {
         return new StorageConfig(
                 directory,
                 shardCount,
                 tailCacheBytes,
                 walFileBytes,
                 checkpointBytes,
+                bypassBytes,
                 ioBufferBytes,
                 indexIntervalBytes,
                 maxOpenFiles,
+                minSpareFileBytes,
+                maxSpareBytes,
                 flushDelay,
                 checkpointInterval,
                 producerExpiration,

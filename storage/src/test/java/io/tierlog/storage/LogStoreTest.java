@@ -53,11 +53,15 @@ class LogStoreTest {
     @Test
     void scalesTheWalDownOnlyForASmallCapacity() {
         StorageConfig config = StorageConfig.createDefault(SimulatedStorage.DIRECTORY, 2, Duration.ofDays(7), 4L << 30);
-        assertThat(config.limitToCapacity(Long.MAX_VALUE)).isEqualTo(config);
+        assertThat(config.limitToCapacity(Long.MAX_VALUE))
+                .usingRecursiveComparison()
+                .ignoringFields("maxSpareBytes")
+                .isEqualTo(config);
         for (long capacityBytes = 64 << 20; capacityBytes < 1L << 36; capacityBytes *= 3) {
             StorageConfig limited = config.limitToCapacity(capacityBytes);
             assertThat(2 * (limited.getMaxWalBytes() + 2L * limited.walFileBytes()))
                     .isLessThan(capacityBytes / 5);
+            assertThat(limited.maxSpareBytes()).isEqualTo(capacityBytes / 16);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tierlog.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -7,6 +9,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.storage.batch.RecordBatches;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,11 +49,15 @@ final class SimulatedStorage {
         log = store.openLog(PARTITION);
     }
 
-    /** Appends one batch in a WAL write of its own. */
     void appendSynced(ByteBuf batch) {
+        appendSynced(log, batch);
+    }
+
+    /** Appends one batch in a WAL write of its own. */
+    void appendSynced(ReplicaLog target, ByteBuf batch) {
         simulation.runUntil(() -> store.hasAppendCapacity(batch.readableBytes()));
-        log.appendAsLeader(batch);
-        simulation.runUntil(() -> log.getSyncedPosition().endOffset() == log.getEndOffset());
+        target.appendAsLeader(batch);
+        simulation.runUntil(() -> target.getSyncedPosition().endOffset() == target.getEndOffset());
     }
 
     void appendSynced(int batchCount, int valueBytes) {
@@ -66,6 +73,23 @@ final class SimulatedStorage {
 
     SegmentReader openReader(LocalSegment segment) {
         return simulation.await(log.openSegment(segment, segment.getEndOffset()));
+    }
+
+    /** Reads and verifies all segment files of the log, and returns the number of batches. */
+    int readAllBatches() throws IOException {
+        int batchCount = 0;
+        for (LocalSegment segment : log.getSegments()) {
+            SegmentReader reader = openReader(segment);
+            long sizeBytes = 0;
+            for (long offset = segment.getStartOffset(); offset < segment.getEndOffset(); batchCount++) {
+                ByteBuf batch = reader.readBatches(offset, segment.getEndOffset(), 1);
+                offset = RecordBatches.getEndOffset(batch, batch.readerIndex());
+                sizeBytes += batch.readableBytes();
+                batch.release();
+            }
+            assertThat(sizeBytes).isEqualTo(segment.getSizeBytes());
+        }
+        return batchCount;
     }
 
     List<Path> findFiles(String directoryName, String suffix) {

@@ -155,9 +155,12 @@ class StorageModelTest {
                     Disk.BLOCK_SIZE * random.nextInt(16, 40),
                     Disk.BLOCK_SIZE * random.nextInt(4, 20),
                     Disk.BLOCK_SIZE * random.nextLong(1, 200),
+                    random.nextInt(1, 4000),
                     Disk.BLOCK_SIZE * random.nextInt(2, 6),
                     random.nextInt(1, 4000),
                     random.nextInt(1, 5),
+                    random.nextInt(2000),
+                    random.nextInt(100_000),
                     Duration.ofSeconds(2),
                     Duration.ofSeconds(10),
                     Duration.ofDays(7),
@@ -169,7 +172,9 @@ class StorageModelTest {
                 for (String name : List.of(
                         "append_waits_total",
                         "checkpoints_total",
+                        "segment_files_reused_total",
                         "segments_damaged_total",
+                        "wal_bypassed_bytes_total",
                         "tail_cache_misses_total")) {
                     totals.merge(name, metrics.getValue(name), Double::sum);
                 }

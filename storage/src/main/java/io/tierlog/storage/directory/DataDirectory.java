@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * storage.metadata
  * wal/WAL_ID-SHARD/          checkpoint, NUMBER.wal
  * logs/TOPIC_ID-PARTITION/   START_OFFSET-FILE_ID.log
+ * logs/spare/                ID.spare: files of deleted segments, for reuse
  * quarantine/WAL_ID/         files that recovery could not use; the operator deletes them
  * </pre>
  */
@@ -72,6 +73,10 @@ public final class DataDirectory {
         }
         disk.createDirectoriesDurably(logsDirectory);
         return metadata;
+    }
+
+    public Path getSpareDirectory() {
+        return logsDirectory.resolve("spare");
     }
 
     public void writeMetadata(DirectoryMetadata metadata) throws IOException {

@@ -13,10 +13,14 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one checkpoint at a time: it copies the state at a frame boundary, flushes every log, syncs the changed files,
+ * Writes one checkpoint at a time: it copies the state at a frame boundary, waits until the batches before it are flushed, syncs the changed files,
  * replaces the checkpoint file, and only then reuses WAL files. Owned by the shard's event loop.
  */
 final class Checkpointer {
+    /** A copied state. {@code ringPosition} and {@code filePosition} are the same frame boundary. */
+    private record Snapshot(
+            long ringPosition, long filePosition, ByteBuf payload, List<CompletableFuture<Void>> requests) {}
+
     private final ShardContext context;
     private final ShardLogStore store;
     private final Path walDirectory;
@@ -24,6 +28,7 @@ final class Checkpointer {
     private final LongAdder checkpointCount;
     private final List<CompletableFuture<Void>> requests = new ArrayList<>();
     private long durablePosition;
+    private @Nullable Snapshot unflushedSnapshot;
     private boolean isRunning;
     private boolean isDue;
     private @Nullable Timer timer;
@@ -52,13 +57,14 @@ final class Checkpointer {
         CompletableFuture<Void> request = new CompletableFuture<>();
         requests.add(request);
         isDue = true;
+        store.flusher.flushBelow(getFlushPosition());
         startIfDue();
         return request;
     }
 
     /** Called whenever the WAL may be sealed. */
     void startIfDue() {
-        long walBytes = store.wal.getEndPosition() - durablePosition;
+        long walBytes = store.wal.getFileEndPosition() - durablePosition;
         if (isRunning) {
             return;
         }
@@ -66,6 +72,22 @@ final class Checkpointer {
             startCheckpoint();
         } else if (walBytes > 0 || walFiles.hasExcessFiles()) {
             scheduleTimer();
+        }
+    }
+
+    /** Returns the position below which the running checkpoint waits for flushes, or 0. */
+    long getFlushPosition() {
+        return unflushedSnapshot == null ? 0 : unflushedSnapshot.ringPosition();
+    }
+
+    /** Called whenever a WAL write or a flush has completed. */
+    void continueIfFlushed() {
+        Snapshot snapshot = unflushedSnapshot;
+        if (snapshot != null
+                && store.wal.getSyncedPosition() >= snapshot.ringPosition()
+                && store.flusher.getFirstUnflushedPosition() >= snapshot.ringPosition()) {
+            unflushedSnapshot = null;
+            syncAndWrite(snapshot.filePosition(), snapshot.payload(), snapshot.requests());
         }
     }
 
@@ -86,13 +108,17 @@ final class Checkpointer {
             timer.cancel();
             timer = null;
         }
-        List<CompletableFuture<Void>> servedRequests = List.copyOf(requests);
-        requests.clear();
-        long position = store.wal.getEndPosition();
+
         ByteBuf payload = store.createCheckpoint().encodePayload(fileBytes + fileBytes / 4);
         fileBytes = payload.readableBytes();
-        store.flusher.flushAllLogs();
-        store.runWhenSealedRecordsAreDurable(() -> syncAndWrite(position, payload, servedRequests));
+        unflushedSnapshot = new Snapshot(
+                store.wal.getEndPosition(), store.wal.getFileEndPosition(), payload, List.copyOf(requests));
+        // Unless a caller waits, the flushes come at their usual pace: all at once, they would delay WAL writes.
+        if (!requests.isEmpty()) {
+            requests.clear();
+            store.flusher.flushBelow(getFlushPosition());
+        }
+        continueIfFlushed();
     }
 
     private void syncAndWrite(long position, ByteBuf payload, List<CompletableFuture<Void>> servedRequests) {

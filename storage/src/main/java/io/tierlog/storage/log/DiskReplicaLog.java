@@ -33,6 +33,9 @@ final class DiskReplicaLog implements ReplicaLog {
     final LogState state;
     final TailIndex tailIndex = new TailIndex();
 
+    /** The bytes of the unflushed batches that the next WAL write will cover. */
+    long unsealedBytes;
+
     private final ShardLogStore store;
     private final StorageConfig config;
     private final List<LocalSegment> segmentsView;
@@ -258,6 +261,7 @@ final class DiskReplicaLog implements ReplicaLog {
 
     void sealPosition() {
         hasUnsealedChanges = false;
+        unsealedBytes = 0;
         sealedPosition = getEndPosition();
     }
 
@@ -286,19 +290,14 @@ final class DiskReplicaLog implements ReplicaLog {
             segment = state.addSegment(
                     store.allocateFileId(), new SegmentSummary(state.endOffset, state.lastEpoch), false);
         }
-        if (!tailIndex.hasUnflushedBatches()) {
-            store.flusher.addUnflushedLog(this);
-        }
+        int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
+        store.flusher.addUnflushedBatch(this, sizeBytes);
         tailIndex.addBatch(position, state.endOffset, cachedPosition);
         segment.summary.addBatch(buffer, index, config.indexIntervalBytes());
         state.producers.addBatch(buffer, index, state.highWatermark, store.clusterTimeMs, config.maxProducers());
-        int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
         state.endOffset = segment.getEndOffset();
         state.sizeBytes += sizeBytes;
         store.addLogBytes(sizeBytes);
-        if (segment.getSizeBytes() - segment.submitted.getSizeBytes() >= config.getFlushBytes()) {
-            store.flusher.flushLog(this);
-        }
     }
 
     void applyChange(LogChange change) {
@@ -320,7 +319,8 @@ final class DiskReplicaLog implements ReplicaLog {
                 deleteFiles(state.resetTo(position, producers));
                 lowerSyncedPosition(LogPosition.EMPTY);
             }
-            case LogChange.DeleteSegments(long offset) -> deleteFiles(state.removeSegmentsBelow(offset));
+            case LogChange.DeleteSegments(long offset) ->
+                segmentAccess.deleteFiles(state.removeSegmentsBelow(offset), true, false);
             case LogChange.Delete() -> {
                 cutTailIndex(0);
                 markDeleted();
@@ -361,6 +361,7 @@ final class DiskReplicaLog implements ReplicaLog {
         long position =
                 store.wal.appendBatch(logId, state.highWatermark, source, index, state.endOffset, state.lastEpoch);
         applyBatch(position, store.wal.getCachedPosition());
+        unsealedBytes += sizeBytes;
         markChanged();
     }
 
@@ -416,6 +417,6 @@ final class DiskReplicaLog implements ReplicaLog {
     }
 
     private void deleteFiles(List<Segment> segments) {
-        segmentAccess.deleteFiles(segments, isDeleted);
+        segmentAccess.deleteFiles(segments, false, isDeleted);
     }
 }

@@ -14,7 +14,7 @@ final class FileTaskQueue {
 
     private final ShardContext context;
     private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
-    private boolean isStarted;
+    private boolean isPaused = true;
 
     FileTaskQueue(ShardContext context) {
         this.context = context;
@@ -22,14 +22,14 @@ final class FileTaskQueue {
 
     /** Runs {@code task} after all earlier ones, and then {@code onCompletion} on the event loop. */
     void submitTask(ShardContext.DiskTask task, Runnable onCompletion) {
-        if (isStarted) {
+        if (!isPaused) {
             context.runOrStop(context.segmentWorker(), task, onCompletion);
         } else {
             deferredTasks.add(new DeferredTask(task, onCompletion));
         }
     }
 
-    /** Before {@link #startWorker}: runs the oldest task on the calling thread, and returns whether there was one. */
+    /** During replay: runs the oldest task on the calling thread, and returns whether there was one. */
     boolean runDeferredTask() {
         DeferredTask deferred = deferredTasks.poll();
         if (deferred == null) {
@@ -44,8 +44,13 @@ final class FileTaskQueue {
         return true;
     }
 
-    void startWorker() {
-        isStarted = true;
+    /** Defers the tasks that are submitted from now on; earlier ones still run. */
+    void pauseTasks() {
+        isPaused = true;
+    }
+
+    void resumeTasks() {
+        isPaused = false;
         deferredTasks.forEach(deferred -> submitTask(deferred.task(), deferred.onCompletion()));
         deferredTasks.clear();
     }

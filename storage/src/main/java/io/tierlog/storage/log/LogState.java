@@ -28,6 +28,9 @@ public final class LogState {
     long highWatermark;
     long sizeBytes;
 
+    /** The size of the segment that this process closed last, which estimates that of the next. It is not stored. */
+    long lastClosedBytes;
+
     LogState(PartitionId partitionId, Path logsDirectory) {
         this.partitionId = partitionId;
         this.directory = logsDirectory.resolve(partitionId.toString());
@@ -112,7 +115,8 @@ public final class LogState {
     }
 
     Segment addSegment(long fileId, SegmentSummary summary, boolean isClosed) {
-        Segment segment = new Segment(new SegmentFile(directory, summary.getStartOffset(), fileId), summary, isClosed);
+        SegmentFile file = new SegmentFile(directory, summary.getStartOffset(), fileId, lastClosedBytes);
+        Segment segment = new Segment(file, summary, isClosed);
         segments.add(segment);
         sizeBytes += summary.getSizeBytes();
         return segment;
@@ -148,6 +152,7 @@ public final class LogState {
             last.summary = reopened;
             last.submitted = reopened.createView();
             last.isClosed = false;
+            last.isTruncated = true;
         }
         setEpochs(getEpochsUpTo(position));
         endOffset = position.endOffset();

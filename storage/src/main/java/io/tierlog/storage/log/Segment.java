@@ -17,6 +17,9 @@ final class Segment implements LocalSegment {
     boolean isClosed;
     boolean isDamaged;
 
+    /** Whether a truncation has cut or reopened the segment. Replay would write the removed bytes over bypassed batches. */
+    boolean isTruncated;
+
     /** Creates a segment whose file holds all batches of {@code summary}. */
     Segment(SegmentFile file, SegmentSummary summary, boolean isClosed) {
         this.file = file;

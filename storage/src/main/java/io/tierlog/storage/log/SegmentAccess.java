@@ -109,7 +109,7 @@ final class SegmentAccess {
     }
 
     /** Deletes the files of removed {@code segments} once the change that has just been appended is durable. */
-    void deleteFiles(List<Segment> segments, boolean isLogDeleted) {
+    void deleteFiles(List<Segment> segments, boolean isReusable, boolean isLogDeleted) {
         if (segments.isEmpty() && !isLogDeleted) {
             return;
         }
@@ -117,7 +117,7 @@ final class SegmentAccess {
         store.runWhenDurable(() -> store.flusher.runInOrder(
                 () -> {
                     for (Segment segment : segments) {
-                        writer.deleteFile(segment.file);
+                        writer.deleteFile(segment.file, isReusable);
                     }
                     if (isLogDeleted) {
                         writer.deleteDirectoryIfEmpty(log.state.directory);

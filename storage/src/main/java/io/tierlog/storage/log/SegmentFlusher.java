@@ -1,50 +1,68 @@
 package io.tierlog.storage.log;
 
 import io.tierlog.common.Metrics;
+import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.segment.SegmentSummary;
 import io.tierlog.storage.wal.TailRing;
+import io.tierlog.storage.wal.WalWriter;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Decides when cached batches are written to segment files, and runs all file changes of a shard in order. A log is
- * flushed when it has enough for a large write, when its oldest unflushed batch is half a ring or {@code flushDelay} old,
- * and when its segment closes. Owned by the shard's event loop.
+ * Decides when cached batches are written to segment files, and orders all file changes of a shard. A log is flushed when
+ * it has enough for a large write, when its oldest unflushed batch is too old, and when its segment closes. Under load,
+ * each WAL write is followed by flushes of about its size, so that no burst delays the next one. Owned by the shard's
+ * event loop.
  */
 final class SegmentFlusher {
     /** Flushes by age keep the queue short, so that a reader's flush does not wait long. */
     private static final int MAX_BACKGROUND_WRITES = 4;
 
+    private final ShardContext context;
+    private final StorageConfig config;
     private final TailRing ring;
     private final SegmentFileWriter writer;
     private final FileTaskQueue tasks;
     private final Runnable onSpaceFreed;
     private final LongAdder writtenBytes;
+    private final LongAdder bypassedBytes;
     private final LongAdder writeCount;
 
     /** The logs with unflushed batches, in the order of their first ones. */
     private final LinkedHashSet<DiskReplicaLog> unflushedLogs = new LinkedHashSet<>();
 
-    /** The first WAL position of each submitted write, in submission order. */
+    /** The first WAL position of each write in {@link #tasks}, in submission order. */
     private final ArrayDeque<Long> pendingPositions = new ArrayDeque<>();
 
+    private long unflushedBytes;
     private long flushBelowPosition;
+    private int bypassWriteCount;
+
+    /** The lowest position of the bypass writes in progress. */
+    private long bypassPosition = Long.MAX_VALUE;
+
+    private boolean isStarted;
 
     SegmentFlusher(ShardContext context, TailRing ring, Runnable onSpaceFreed) {
+        this.context = context;
+        this.config = context.config();
         this.tasks = new FileTaskQueue(context);
         this.ring = ring;
-        this.writer = new SegmentFileWriter(context.environment().disk(), context.config());
+        this.writer = new SegmentFileWriter(context.segmentIo(), config.maxOpenFiles());
         this.onSpaceFreed = onSpaceFreed;
         Metrics metrics = context.environment().metrics();
         writtenBytes =
                 metrics.createCounter("segment_written_bytes_total", "Bytes of batches written to segment files");
+        bypassedBytes = metrics.createCounter("wal_bypassed_bytes_total", "Bytes of batches that bypassed the WAL");
         writeCount = metrics.createCounter("segment_flushes_total", "Flushes of one log's cached batches");
     }
 
     void startWorker() {
-        tasks.startWorker();
+        isStarted = true;
+        tasks.resumeTasks();
     }
 
     /** During recovery: writes the batches below {@code position} on the calling thread. */
@@ -56,39 +74,54 @@ final class SegmentFlusher {
         }
     }
 
+    /** During recovery: records that the file of the open segment of {@code log} holds all its batches. */
+    void markFlushed(DiskReplicaLog log) {
+        takeUnflushedBytes(log, log.state.segments.getLast());
+        log.tailIndex.removeAllEntries();
+    }
+
     /** Only a task of {@link #runInOrder} may use the writer. */
     SegmentFileWriter getWriter() {
         return writer;
     }
 
-    /** Registers a log that has just received its first unflushed batch. */
-    void addUnflushedLog(DiskReplicaLog log) {
-        unflushedLogs.add(log);
+    /** Called before a batch is added to the tail index of {@code log}. */
+    void addUnflushedBatch(DiskReplicaLog log, int sizeBytes) {
+        unflushedBytes += sizeBytes;
+        if (!log.tailIndex.hasUnflushedBatches()) {
+            unflushedLogs.add(log);
+        }
     }
 
     boolean hasUnflushedLogs() {
         return !unflushedLogs.isEmpty();
     }
 
+    /** Returns the lowest WAL position of a batch whose write has not been submitted, or {@link Long#MAX_VALUE}. */
+    long getFirstUnflushedPosition() {
+        return unflushedLogs.isEmpty()
+                ? Long.MAX_VALUE
+                : unflushedLogs.getFirst().tailIndex.getFirstUnflushedPosition();
+    }
+
     /** Returns the lowest WAL position of a batch that is not in its segment file yet, or {@link Long#MAX_VALUE}. */
     long getRetainedPosition() {
-        long position = getFirstUnflushedPosition();
+        long position = Math.min(getFirstUnflushedPosition(), bypassPosition);
         for (long pendingPosition : pendingPositions) {
             position = Math.min(position, pendingPosition);
         }
         return position;
     }
 
-    /** Flushes the logs with an unflushed batch below {@code position}, a few at a time. */
+    /**
+     * Flushes, a few at a time, the logs with an unflushed batch below {@code position}, and the oldest ones while the
+     * unflushed bytes exceed their limit.
+     */
     void flushBelow(long position) {
         flushBelowPosition = Math.max(flushBelowPosition, position);
-        while (pendingPositions.size() < MAX_BACKGROUND_WRITES && getFirstUnflushedPosition() < flushBelowPosition) {
-            flushLog(unflushedLogs.getFirst());
-        }
-    }
-
-    void flushAllLogs() {
-        while (!unflushedLogs.isEmpty()) {
+        while (pendingPositions.size() < MAX_BACKGROUND_WRITES
+                && (getFirstUnflushedPosition() < flushBelowPosition
+                        || (isStarted && unflushedBytes > config.getMaxUnflushedBytes()))) {
             flushLog(unflushedLogs.getFirst());
         }
     }
@@ -99,12 +132,37 @@ final class SegmentFlusher {
         }
     }
 
+    /**
+     * Starts the writes of {@code changedLogs}, whose batches {@code wal} is about to seal. A log with enough bytes in the
+     * frame is written and synced at once, and its batches bypass the WAL. Other file changes wait meanwhile.
+     *
+     * @return whether any batch bypasses the WAL; only then {@code onDurable} will run
+     */
+    boolean startWrites(List<DiskReplicaLog> changedLogs, WalWriter wal, Runnable onDurable) {
+        for (DiskReplicaLog log : changedLogs) {
+            if (!log.tailIndex.hasUnflushedBatches()) {
+                continue;
+            }
+            Segment segment = log.state.segments.getLast();
+            if (log.unsealedBytes < config.bypassBytes() || segment.isTruncated) {
+                if (segment.getSizeBytes() - segment.submitted.getSizeBytes() >= config.getFlushBytes()) {
+                    flushLog(log);
+                }
+            } else if (segment.pendingWriteCount == 0) {
+                // With a write pending, the log is not flushed either, so that it can bypass the next frame.
+                startBypassWrite(log, segment, wal, onDurable);
+            }
+        }
+        return bypassWriteCount > 0;
+    }
+
     /** Closes the open {@code segment} of {@code log}, and moves its index from the heap to the file. */
     void closeSegment(DiskReplicaLog log, Segment segment) {
         submitWrite(log, segment, true);
         segment.isClosed = true;
         segment.summary = segment.summary.copyTotals();
         segment.submitted = segment.summary;
+        log.state.lastClosedBytes = segment.getSizeBytes();
     }
 
     /** Runs {@code task} after all earlier file changes, and then {@code onCompletion} on the event loop. */
@@ -112,31 +170,60 @@ final class SegmentFlusher {
         tasks.submitTask(task, onCompletion);
     }
 
-    private long getFirstUnflushedPosition() {
-        return unflushedLogs.isEmpty()
-                ? Long.MAX_VALUE
-                : unflushedLogs.getFirst().tailIndex.getFirstUnflushedPosition();
-    }
-
     private void submitWrite(DiskReplicaLog log, Segment segment, boolean isLast) {
-        unflushedLogs.remove(log);
         long[] positions = log.tailIndex.takeUnflushedPositions();
-        long filePosition = segment.submitted.getSizeBytes();
-        segment.submitted = segment.summary.createView();
-        SegmentSummary closedSummary = isLast ? segment.submitted : null;
-        segment.pendingWriteCount++;
+        SegmentFileWriter.Write write = createWrite(log, segment, positions);
+        SegmentSummary summary = segment.submitted;
+        boolean isReplayed = !isStarted;
         pendingPositions.add(positions.length == 0 ? Long.MAX_VALUE : positions[0]);
-        writtenBytes.add(segment.getSizeBytes() - filePosition);
-        writeCount.increment();
         runInOrder(
-                () -> writer.writeBatches(segment.file, filePosition, ring.getBatches(positions), closedSummary),
-                () -> completeWrite(segment));
+                isLast ? () -> writer.writeLastBatches(write, summary) : () -> writer.writeBatches(write, isReplayed),
+                () -> {
+                    segment.pendingWriteCount--;
+                    pendingPositions.remove();
+                    flushBelow(flushBelowPosition);
+                    onSpaceFreed.run();
+                });
     }
 
-    private void completeWrite(Segment segment) {
-        segment.pendingWriteCount--;
-        pendingPositions.remove();
-        flushBelow(flushBelowPosition);
-        onSpaceFreed.run();
+    private void startBypassWrite(DiskReplicaLog log, Segment segment, WalWriter wal, Runnable onDurable) {
+        bypassedBytes.add(log.unsealedBytes);
+        long[] positions = log.tailIndex.takeUnflushedPositions();
+        for (long position : positions) {
+            if (position > wal.getSealedPosition()) {
+                wal.bypassBatch(position);
+            }
+        }
+        SegmentFileWriter.Write write = createWrite(log, segment, positions);
+        tasks.pauseTasks();
+        bypassWriteCount++;
+        bypassPosition = Math.min(bypassPosition, positions[0]);
+        context.runOrStop(context.bypassWorker(), () -> writer.writeSyncedBatches(write), () -> {
+            segment.pendingWriteCount--;
+            if (--bypassWriteCount == 0) {
+                bypassPosition = Long.MAX_VALUE;
+                onDurable.run();
+                tasks.resumeTasks();
+            }
+        });
+    }
+
+    private SegmentFileWriter.Write createWrite(DiskReplicaLog log, Segment segment, long[] positions) {
+        long filePosition = segment.submitted.getSizeBytes();
+        long sizeBytes = takeUnflushedBytes(log, segment);
+        segment.pendingWriteCount++;
+        writtenBytes.add(sizeBytes);
+        writeCount.increment();
+        return new SegmentFileWriter.Write(segment.file, filePosition, sizeBytes, ring.getBatches(positions));
+    }
+
+    /** Counts all batches of {@code segment} as submitted, and returns the size of those that were not. */
+    private long takeUnflushedBytes(DiskReplicaLog log, Segment segment) {
+        long sizeBytes = segment.getSizeBytes() - segment.submitted.getSizeBytes();
+        segment.submitted = segment.summary.createView();
+        unflushedLogs.remove(log);
+        unflushedBytes -= sizeBytes;
+        log.unsealedBytes = 0;
+        return sizeBytes;
     }
 }

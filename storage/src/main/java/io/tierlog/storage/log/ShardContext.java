@@ -12,7 +12,8 @@ import java.io.IOException;
  * The fixed collaborators of one shard's storage.
  *
  * @param walWorker one thread for synced WAL writes
- * @param segmentWorker one thread for all changes of segment files, which so happen in submission order
+ * @param bypassWorker several threads for the synced writes of batches that bypass the WAL
+ * @param segmentWorker one thread for all other changes of segment files, which so happen in submission order
  * @param checkpointWorker one thread for the slow syncs of checkpoints and repairs
  */
 public record ShardContext(
@@ -21,8 +22,11 @@ public record ShardContext(
         SegmentIo segmentIo,
         EventLoop loop,
         Worker walWorker,
+        Worker bypassWorker,
         Worker segmentWorker,
         Worker checkpointWorker) {
+    private static final int BYPASS_THREAD_COUNT = 4;
+
     /** Creates the worker threads. */
     public static ShardContext create(
             NodeEnvironment environment, StorageConfig config, SegmentIo segmentIo, EventLoop loop, int shardIndex) {
@@ -33,12 +37,14 @@ public record ShardContext(
                 segmentIo,
                 loop,
                 threads.createWorker("wal-" + shardIndex, 1, Threads.Priority.LIVE),
+                threads.createWorker("wal-bypass-" + shardIndex, BYPASS_THREAD_COUNT, Threads.Priority.LIVE),
                 threads.createWorker("segment-" + shardIndex, 1, Threads.Priority.BACKGROUND),
                 threads.createWorker("checkpoint-" + shardIndex, 1, Threads.Priority.BACKGROUND));
     }
 
     public ShardContext withConfig(StorageConfig newConfig) {
-        return new ShardContext(environment, newConfig, segmentIo, loop, walWorker, segmentWorker, checkpointWorker);
+        return new ShardContext(
+                environment, newConfig, segmentIo, loop, walWorker, bypassWorker, segmentWorker, checkpointWorker);
     }
 
     /** A blocking write. */

@@ -73,7 +73,15 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         refusalCount = metrics.createCounter("append_waits_total", "Times that the tail cache or the WAL was full");
         ring = new TailRing(environment.disk(), context.config());
         cachedRange = new CachedRange(ring);
-        wal = new WalWriter(environment, context.loop(), context.walWorker(), ring, walFiles, paths.salt(), this);
+        wal = new WalWriter(
+                environment,
+                context.loop(),
+                context.walWorker(),
+                ring,
+                walFiles,
+                paths.salt(),
+                context.config().ioBufferBytes(),
+                this);
         flusher = new SegmentFlusher(context, ring, this::handleFreedSpace);
         checkpointer = new Checkpointer(context, this, paths.walDirectory(), walFiles, checkpoint.walPosition());
     }
@@ -106,7 +114,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
                 states.put(log.getLogId(), log.state);
             }
         }
-        return new Checkpoint(wal.getEndPosition(), nextFileId, states);
+        return new Checkpoint(wal.getFileEndPosition(), nextFileId, states);
     }
 
     /** Thread-safe. */
@@ -148,7 +156,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
             refusalCount.increment();
         }
         refusedBytes = Math.max(refusedBytes, sizeBytes);
-        flushIfRingIsFull();
+        flushForRefusedAppend();
         return false;
     }
 
@@ -185,6 +193,11 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     @Override
     public long getRetainedPosition() {
         return flusher.getRetainedPosition();
+    }
+
+    @Override
+    public boolean startBypassWrites(Runnable onDurable) {
+        return flusher.startWrites(openGroup.logs, wal, onDurable);
     }
 
     @Override
@@ -257,21 +270,14 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         }
     }
 
-    void runWhenSealedRecordsAreDurable(Runnable task) {
-        if (wal.getSyncedPosition() == wal.getEndPosition()) {
-            task.run();
-        } else {
-            sealedGroup.tasks.add(task);
-        }
-    }
-
     void handleFreedSpace() {
+        checkpointer.continueIfFlushed();
         wal.appendQueuedChanges();
         if (refusedBytes < 0 && spaceWaiters.isEmpty()) {
             return;
         }
         if (!hasSpace(Math.max(0, refusedBytes))) {
-            flushIfRingIsFull();
+            flushForRefusedAppend();
             return;
         }
         refusedBytes = -1;
@@ -282,7 +288,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
 
     private boolean hasSpace(int sizeBytes) {
         return hasRingSpace(sizeBytes)
-                && wal.getEndPosition() - checkpointer.getDurablePosition()
+                && wal.getFileEndPosition() - checkpointer.getDurablePosition()
                         < context.config().getMaxWalBytes();
     }
 
@@ -291,22 +297,28 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         return wal.hasSpaceForBatches(sizeBytes, ring.getCapacityBytes() / 8);
     }
 
-    /** While appends wait only for a checkpoint, small early writes would just slow its syncs. */
-    private void flushIfRingIsFull() {
-        if (!hasRingSpace(Math.max(0, refusedBytes))) {
-            flusher.flushBelow(wal.getEndPosition());
-        }
+    /** While appends wait only for a checkpoint, flushes beyond its position would just slow its syncs. */
+    private void flushForRefusedAppend() {
+        flusher.flushBelow(
+                hasRingSpace(Math.max(0, refusedBytes)) ? checkpointer.getFlushPosition() : wal.getSealedPosition());
     }
 
     private void scheduleBackgroundWork() {
-        flusher.flushBelow(wal.getEndPosition() - ring.getCapacityBytes() / 2);
+        flusher.flushBelow(wal.getEndPosition() - context.config().getMaxUnflushedBytes() * 5 / 2);
+        scheduleFlush();
+        checkpointer.startIfDue();
+    }
+
+    /** Flushes what is unflushed now after {@code flushDelay}. Under load, that has happened long before. */
+    private void scheduleFlush() {
         if (!isFlushScheduled && flusher.hasUnflushedLogs()) {
             isFlushScheduled = true;
+            long position = wal.getEndPosition();
             context.loop().schedule(context.config().flushDelay(), () -> {
                 isFlushScheduled = false;
-                flusher.flushBelow(wal.getEndPosition());
+                flusher.flushBelow(position);
+                scheduleFlush();
             });
         }
-        checkpointer.startIfDue();
     }
 }

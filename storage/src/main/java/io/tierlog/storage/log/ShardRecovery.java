@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rebuilds one shard's logs from its checkpoint and WAL. Replay writes each batch to the same position of the same file
  * as the original run, and repeats every later truncation and deletion, so it is correct over files in any later state.
+ * It changes no byte after the batches that it writes, since batches that bypassed the WAL may lie there.
  */
 public final class ShardRecovery implements WalReader.Handler {
     /**
@@ -74,6 +75,12 @@ public final class ShardRecovery implements WalReader.Handler {
         }
         log.advanceHighWatermark(highWatermark);
         log.applyBatch(position, position - store.ring.getCapacityBytes());
+    }
+
+    @Override
+    public void replayBypassedBatch(int logId, long highWatermark, long position) throws CorruptDataException {
+        replayBatch(logId, highWatermark, position);
+        store.flusher.markFlushed(getLog(logId));
     }
 
     @Override

@@ -76,6 +76,11 @@ final class TailIndex {
         return positions;
     }
 
+    void removeAllEntries() {
+        entryCount = 0;
+        unflushedCount = 0;
+    }
+
     /** Removes the entries from {@code offset} on. No batch is unflushed. */
     void truncateAt(long offset) {
         entryCount = findEntry(offset - 1) + 1;

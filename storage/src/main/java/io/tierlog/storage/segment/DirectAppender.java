@@ -31,8 +31,12 @@ final class DirectAppender implements Closeable {
         this.file = disk.openFile(path, Disk.Mode.WRITE_DIRECT);
     }
 
-    /** Writes {@code ranges} from {@code position} on, through the aligned buffer {@code staging}. */
-    void appendBytes(long position, ByteRanges ranges, ByteBuffer staging) throws IOException {
+    /**
+     * Writes {@code ranges} from {@code position} on, through the aligned buffer {@code staging}.
+     *
+     * @param preservesTail whether the last block is completed with the file's bytes instead of zeros
+     */
+    void appendBytes(long position, ByteRanges ranges, ByteBuffer staging, boolean preservesTail) throws IOException {
         if (position != endPosition && !readLastBlock(position, staging)) {
             appendThroughPageCache(position, ranges);
             return;
@@ -41,7 +45,7 @@ final class DirectAppender implements Closeable {
         stagedBytes = (int) (position % Disk.BLOCK_SIZE);
         staging.clear().put(0, lastBlock, 0, stagedBytes);
         ranges.visitRanges((source, index, length) -> stageBytes(source, index, index + length, staging));
-        writeRemainder(staging);
+        writeRemainder(staging, preservesTail);
     }
 
     /** Cuts the file to {@code sizeBytes}, which removes the padding and anything that a truncation left. */
@@ -72,17 +76,35 @@ final class DirectAppender implements Closeable {
         }
     }
 
-    private void writeRemainder(ByteBuffer staging) throws IOException {
+    private void writeRemainder(ByteBuffer staging, boolean preservesTail) throws IOException {
         int lastBlockBytes = stagedBytes % Disk.BLOCK_SIZE;
         int length = stagedBytes - lastBlockBytes;
+        long position = endPosition - stagedBytes;
         if (lastBlockBytes > 0) {
             staging.get(length, lastBlock, 0, lastBlockBytes);
             Arrays.fill(lastBlock, lastBlockBytes, Disk.BLOCK_SIZE, (byte) 0);
+            if (preservesTail && !readTail(position + length, lastBlockBytes, staging.slice(length, Disk.BLOCK_SIZE))) {
+                file.write(staging.slice(0, length), position);
+                appendThroughPageCache(
+                        position + length, ByteRanges.wrapBuffer(ByteBuffer.wrap(lastBlock, 0, lastBlockBytes)));
+                return;
+            }
             staging.put(length, lastBlock);
             length += Disk.BLOCK_SIZE;
         }
         if (length > 0) {
-            file.write(staging.slice(0, length), endPosition - stagedBytes);
+            file.write(staging.slice(0, length), position);
+        }
+    }
+
+    /** Copies the bytes from {@code startIndex} on of the block at {@code position} to {@code lastBlock}. */
+    private boolean readTail(long position, int startIndex, ByteBuffer block) {
+        try {
+            int length = file.read(block, position);
+            block.get(startIndex, lastBlock, startIndex, Math.max(0, length - startIndex));
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

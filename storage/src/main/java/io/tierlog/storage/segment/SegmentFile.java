@@ -15,16 +15,27 @@ public final class SegmentFile {
     private final Path directory;
     private final long startOffset;
     private final long fileId;
+    private final long expectedBytes;
     private final AtomicInteger generation = new AtomicInteger();
 
     /** Where the last read ended, which spares a sequential reader the index. */
     volatile @Nullable Cursor lastCursor;
 
-    /** Whether this process has scheduled the sync of the file's directory entry. Owned by the writing thread. */
+    /** Whether this process has opened the file for writing. This and the next fields are owned by the writing thread. */
+    boolean isOpened;
+
+    /** Whether a write of this process has synced the file's directory entry. */
     boolean isEntrySynced;
 
-    /** @param fileId distinguishes the file from those of removed segments with the same {@code startOffset} */
-    public SegmentFile(Path directory, long startOffset, long fileId) {
+    /** How much of a reused file has not been overwritten. */
+    long reusedTailBytes;
+
+    /**
+     * @param fileId distinguishes the file from those of removed segments with the same {@code startOffset}
+     * @param expectedBytes an estimate of the segment's final size, or 0
+     */
+    public SegmentFile(Path directory, long startOffset, long fileId, long expectedBytes) {
+        this.expectedBytes = expectedBytes;
         this.directory = directory;
         this.startOffset = startOffset;
         this.fileId = fileId;
@@ -32,6 +43,14 @@ public final class SegmentFile {
 
     public Path getDirectory() {
         return directory;
+    }
+
+    long getStartOffset() {
+        return startOffset;
+    }
+
+    long getExpectedBytes() {
+        return expectedBytes;
     }
 
     public long getFileId() {

@@ -70,14 +70,12 @@ public final class SegmentFileReader implements SegmentReader {
 
     @Override
     public @Nullable TimestampMatch findTimestamp(long timestamp, OffsetRange range) throws IOException {
-        return readFile(openFile -> Optional.ofNullable(scanForTimestamp(openFile, timestamp, clampRange(range))))
-                .orElse(null);
+        return searchFile(openFile -> Optional.ofNullable(scanForTimestamp(openFile, timestamp, clampRange(range))));
     }
 
     @Override
     public @Nullable TimestampMatch findMaxTimestamp(OffsetRange range) throws IOException {
-        return readFile(openFile -> Optional.ofNullable(searchMaxTimestamp(openFile, clampRange(range))))
-                .orElse(null);
+        return searchFile(openFile -> Optional.ofNullable(searchMaxTimestamp(openFile, clampRange(range))));
     }
 
     /** Returns the summary, with its index, of the batches below {@code endOffset}, which is a batch boundary. */
@@ -100,6 +98,13 @@ public final class SegmentFileReader implements SegmentReader {
             }
             return prefix;
         });
+    }
+
+    private @Nullable TimestampMatch searchFile(FileRead<Optional<TimestampMatch>> search) throws IOException {
+        Optional<TimestampMatch> match = readFile(search);
+        // Another segment may have overwritten the file during the search.
+        checkGeneration();
+        return match.orElse(null);
     }
 
     private <T> T readFile(FileRead<T> read) throws IOException {

@@ -2,7 +2,6 @@ package io.tierlog.storage.segment;
 
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
-import io.tierlog.storage.StorageConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,16 +13,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Writes, replaces and deletes the segment files of one shard, and tracks what is unsynced. Used by one thread. */
+/**
+ * Writes, replaces and deletes the segment files of one shard, and tracks what is unsynced. Thread-safe, if calls for the
+ * same file do not overlap.
+ */
 public final class SegmentFileWriter implements Closeable {
     private final Disk disk;
     private final int maxOpenFiles;
-    private final ByteBuffer staging;
+    private final AlignedBufferPool buffers;
+    private final SpareFiles spareFiles;
 
-    /** Least recently used first. */
-    private final LinkedHashMap<SegmentFile, DirectAppender> appenders = new LinkedHashMap<>(16, 0.75f, true);
+    /** The open files that no thread is writing, least recently used first. */
+    private final LinkedHashMap<SegmentFile, DirectAppender> appenders = new LinkedHashMap<>();
 
     private final Set<SegmentFile> unsyncedFiles = new LinkedHashSet<>();
     private final Set<Path> unsyncedDirectories = new LinkedHashSet<>();
@@ -49,34 +51,51 @@ public final class SegmentFileWriter implements Closeable {
         }
     }
 
-    public SegmentFileWriter(Disk disk, StorageConfig config) {
-        this.disk = disk;
-        this.maxOpenFiles = config.maxOpenFiles();
-        this.staging = disk.allocateAlignedBuffer(config.ioBufferBytes());
+    /** The next batches of a segment: {@code sizeBytes} in all, which belong at {@code position}. */
+    public record Write(SegmentFile file, long position, long sizeBytes, ByteRanges batches) {}
+
+    public SegmentFileWriter(SegmentIo io, int maxOpenFiles) {
+        this.disk = io.disk();
+        this.buffers = io.buffers();
+        this.spareFiles = io.spareFiles();
+        this.maxOpenFiles = maxOpenFiles;
     }
 
     /**
-     * Writes {@code batches} from {@code position} on.
+     * Writes batches that the WAL holds too.
      *
-     * @param closedSummary if the segment ends with these batches, its summary, which becomes the footer
+     * @param isReplayed whether the write repeats one of an earlier process, so that bypassed batches may follow it
      */
-    public void writeBatches(
-            SegmentFile file, long position, ByteRanges batches, @Nullable SegmentSummary closedSummary)
-            throws IOException {
-        DirectAppender appender = openAppender(file);
-        unsyncedFiles.add(file);
-        if (closedSummary == null) {
-            appender.appendBytes(position, batches, staging);
-            return;
-        }
-        byte[] footer = closedSummary.encodeFooter();
+    public void writeBatches(Write write, boolean isReplayed) throws IOException {
+        releaseAppender(write.file(), appendBytes(write, isReplayed));
+        markUnsynced(write.file());
+    }
+
+    /** Writes the last batches of a segment, and {@code summary} as the footer. */
+    public void writeLastBatches(Write write, SegmentSummary summary) throws IOException {
+        byte[] footer = summary.encodeFooter();
         ByteRanges batchesAndFooter = visitor -> {
-            batches.visitRanges(visitor);
+            write.batches().visitRanges(visitor);
             visitor.visitRange(ByteBuffer.wrap(footer), 0, footer.length);
         };
-        appender.appendBytes(position, batchesAndFooter, staging);
-        appender.truncateFile(closedSummary.getSizeBytes() + footer.length);
-        closeAppender(file);
+        try (DirectAppender appender =
+                appendBytes(new Write(write.file(), write.position(), Long.MAX_VALUE, batchesAndFooter), false)) {
+            appender.truncateFile(summary.getSizeBytes() + footer.length);
+        }
+        markUnsynced(write.file());
+    }
+
+    /** Writes batches that bypass the WAL, and makes the file durable up to their end. */
+    public void writeSyncedBatches(Write write) throws IOException {
+        SegmentFile file = write.file();
+        DirectAppender appender = appendBytes(write, false);
+        appender.syncFile();
+        releaseAppender(file, appender);
+        if (!file.isEntrySynced) {
+            disk.syncDirectory(Objects.requireNonNull(file.getDirectory().getParent()));
+            disk.syncDirectory(file.getDirectory());
+            file.isEntrySynced = true;
+        }
     }
 
     /** Durably renames the synced file {@code replacement}, in the same directory, to {@code file}. */
@@ -86,14 +105,14 @@ public final class SegmentFileWriter implements Closeable {
         disk.syncDirectory(file.getDirectory());
     }
 
-    /** Deletes a file, without a sync: start-up removes one that reappears. */
-    public void deleteFile(SegmentFile file) throws IOException {
+    /** Removes a file from its directory; if it {@code isReusable}, a later segment may overwrite it. */
+    public void deleteFile(SegmentFile file, boolean isReusable) throws IOException {
         closeAppender(file);
-        unsyncedFiles.remove(file);
-        disk.delete(file.getPath());
+        spareFiles.removeFile(file, isReusable);
     }
 
-    public void deleteDirectoryIfEmpty(Path directory) throws IOException {
+    /** Holds the lock, so that the directory is not deleted between its creation and that of a file. */
+    public synchronized void deleteDirectoryIfEmpty(Path directory) throws IOException {
         if (disk.listDirectory(directory).isEmpty()) {
             try {
                 disk.delete(directory);
@@ -103,7 +122,7 @@ public final class SegmentFileWriter implements Closeable {
         }
     }
 
-    public UnsyncedPaths takeUnsyncedPaths() {
+    public synchronized UnsyncedPaths takeUnsyncedPaths() {
         UnsyncedPaths paths = new UnsyncedPaths(
                 unsyncedFiles.stream().map(SegmentFile::getPath).toList(), List.copyOf(unsyncedDirectories));
         unsyncedFiles.clear();
@@ -112,35 +131,61 @@ public final class SegmentFileWriter implements Closeable {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
         while (!appenders.isEmpty()) {
             appenders.pollFirstEntry().getValue().close();
         }
     }
 
-    private DirectAppender openAppender(SegmentFile file) throws IOException {
-        DirectAppender appender = appenders.get(file);
+    /** Returns the file's appender, which the caller releases or closes. */
+    private DirectAppender appendBytes(Write write, boolean preservesTail) throws IOException {
+        DirectAppender appender = acquireAppender(write.file(), write.position());
+        ByteBuffer staging = buffers.acquireBuffer();
+        try {
+            appender.appendBytes(write.position(), write.batches(), staging, preservesTail);
+        } finally {
+            buffers.releaseBuffer(staging);
+        }
+        spareFiles.recordOverwrite(write.file(), write.sizeBytes());
+        return appender;
+    }
+
+    private synchronized DirectAppender acquireAppender(SegmentFile file, long position) throws IOException {
+        DirectAppender appender = appenders.remove(file);
         if (appender != null) {
             return appender;
         }
-        if (appenders.size() >= maxOpenFiles) {
-            appenders.pollFirstEntry().getValue().close();
-        }
         Path directory = file.getDirectory();
-        if (!file.isEntrySynced || !disk.exists(file.getPath())) {
-            file.isEntrySynced = true;
+        boolean isMissing = !disk.exists(file.getPath());
+        if (isMissing || !file.isOpened) {
+            file.isOpened = true;
+            file.isEntrySynced = false;
             if (!disk.exists(directory)) {
                 disk.createDirectories(directory);
+            }
+            if (isMissing && position == 0) {
+                spareFiles.reuseSpare(file);
             }
             unsyncedDirectories.add(Objects.requireNonNull(directory.getParent()));
             unsyncedDirectories.add(directory);
         }
-        appender = new DirectAppender(disk, file.getPath());
-        appenders.put(file, appender);
-        return appender;
+        return new DirectAppender(disk, file.getPath());
     }
 
-    private void closeAppender(SegmentFile file) throws IOException {
+    private synchronized void releaseAppender(SegmentFile file, DirectAppender appender) throws IOException {
+        appenders.put(file, appender);
+        if (appenders.size() > maxOpenFiles) {
+            appenders.pollFirstEntry().getValue().close();
+        }
+    }
+
+    private synchronized void markUnsynced(SegmentFile file) {
+        unsyncedFiles.add(file);
+    }
+
+    /** The caller replaces or removes the file, which therefore needs no sync. */
+    private synchronized void closeAppender(SegmentFile file) throws IOException {
+        unsyncedFiles.remove(file);
         DirectAppender appender = appenders.remove(file);
         if (appender != null) {
             appender.close();

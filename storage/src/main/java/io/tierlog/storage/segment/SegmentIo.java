@@ -11,14 +11,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.LongAdder;
 
-/** What the readers and repairs of one data directory share. Thread-safe. */
+/** What the readers, writers and repairs of one data directory share. Thread-safe. */
 public record SegmentIo(
-        Disk disk, ByteBufAllocator allocator, AlignedBufferPool buffers, int indexIntervalBytes, LongAdder readBytes) {
-    public static SegmentIo create(NodeEnvironment environment, StorageConfig config) {
+        Disk disk,
+        ByteBufAllocator allocator,
+        AlignedBufferPool buffers,
+        SpareFiles spareFiles,
+        int indexIntervalBytes,
+        LongAdder readBytes) {
+    public static SegmentIo create(NodeEnvironment environment, StorageConfig config, SpareFiles spareFiles) {
         return new SegmentIo(
                 environment.disk(),
                 environment.allocator(),
                 new AlignedBufferPool(environment.disk(), config.ioBufferBytes()),
+                spareFiles,
                 config.indexIntervalBytes(),
                 environment.metrics().createCounter("segment_read_bytes_total", "Bytes read from local segment files"));
     }

@@ -67,7 +67,7 @@ public final class SegmentReplacement {
         }
         ByteBuffer staging = io.buffers().acquireBuffer();
         try {
-            appender.appendBytes(received.getSizeBytes(), ByteRanges.wrapBuffer(source), staging);
+            appender.appendBytes(received.getSizeBytes(), ByteRanges.wrapBuffer(source), staging, false);
         } finally {
             io.buffers().releaseBuffer(staging);
         }

@@ -107,26 +107,36 @@ public final class WalFiles implements Closeable {
         }
     }
 
-    /** Durably writes the block-aligned range {@code [startPosition, endPosition)} of {@code ring}. */
-    void writeRange(TailRing ring, long startPosition, long endPosition) throws IOException {
-        if (endPosition / fileBytes > reservedNumber) {
-            reserveFiles(startPosition, endPosition);
-        }
-        for (long position = startPosition; position < endPosition; ) {
-            ByteBuffer source = ring.sliceBytes(position, Math.min(endPosition, getFileEnd(position)) - position);
-            int length = source.remaining();
-            writeBytes(source, position);
-            position += length;
+    /** Called before any part of a frame is written, since replay reads all that a torn frame's header announces. */
+    void reserveFrame(long startPosition, long length) throws IOException {
+        if ((startPosition + length) / fileBytes > reservedNumber) {
+            reserveFiles(startPosition, startPosition + length);
         }
     }
 
-    void writeBytes(ByteBuffer source, long position) throws IOException {
-        if (openFile == null || openNumber != position / fileBytes) {
-            close();
-            openNumber = position / fileBytes;
-            openFile = disk.openFile(getPath(openNumber), Disk.Mode.WRITE_DIRECT_SYNCED);
+    /** Durably writes the block-aligned range {@code [startPosition, endPosition)} of {@code ring} to {@code filePosition}. */
+    void writeRange(TailRing ring, long startPosition, long endPosition, long filePosition) throws IOException {
+        reserveFrame(filePosition, endPosition - startPosition);
+        for (long position = startPosition; position < endPosition; ) {
+            ByteBuffer source = ring.sliceBytes(position, endPosition - position);
+            writeBytes(source, filePosition + position - startPosition);
+            position += source.capacity();
         }
-        openFile.write(source, position % fileBytes);
+    }
+
+    /** Durably writes all of the block-aligned {@code source} to {@code startPosition}. */
+    void writeBytes(ByteBuffer source, long startPosition) throws IOException {
+        long endPosition = startPosition + source.capacity();
+
+        for (long position = startPosition; position < endPosition; position = getFileEnd(position)) {
+            if (openFile == null || openNumber != position / fileBytes) {
+                close();
+                openNumber = position / fileBytes;
+                openFile = disk.openFile(getPath(openNumber), Disk.Mode.WRITE_DIRECT_SYNCED);
+            }
+            int length = (int) (Math.min(endPosition, getFileEnd(position)) - position);
+            openFile.write(source.slice((int) (position - startPosition), length), position % fileBytes);
+        }
     }
 
     int getFileBytes() {

@@ -12,17 +12,21 @@ import java.util.zip.CRC32C;
  * <pre>
  * frame:    headerChecksum:8 position:8 length:8 bodyChecksum:8 record...
  * batch:    logId:4 uncommittedCount:4 batch
+ * bypassed: (-2-logId):4 uncommittedCount:4 batchHeader
  * fragment: -1:4 fragmentLength:4 changeLength:4 fragmentStart:4 bytes
  * </pre>
  *
  * The header checksum includes a random salt of the WAL, and the position never repeats, so neither the old contents of
  * a reused file nor a producer's bytes pass as a frame. The body checksum includes each batch's own CRC, not its bytes.
+ *
+ * <p>A bypassed batch is durable in its segment file before its frame is written. The ring holds all of it.
  */
 final class WalFormat {
     static final int FRAME_HEADER_BYTES = 32;
     static final int BATCH_PREFIX_BYTES = 8;
     static final int FRAGMENT_PREFIX_BYTES = 16;
     static final int FRAGMENT_TAG = -1;
+    private static final int FIRST_BYPASS_TAG = -2;
 
     private WalFormat() {}
 
@@ -53,8 +57,33 @@ final class WalFormat {
         return buffer.getInt(index) == FRAGMENT_TAG;
     }
 
-    /** Returns the size of a record with its prefix. */
+    static boolean isBypassed(ByteBuf buffer, int index) {
+        return buffer.getInt(index) < FRAGMENT_TAG;
+    }
+
+    /** Returns whether the record is a batch with its body. */
+    static boolean isCompleteBatch(ByteBuf buffer, int index) {
+        return buffer.getInt(index) > FRAGMENT_TAG;
+    }
+
+    static void markBypassed(ByteBuf buffer, int index) {
+        buffer.setInt(index, FIRST_BYPASS_TAG - buffer.getInt(index));
+    }
+
+    /** Returns the log id of a complete or bypassed batch. */
+    static int getLogId(ByteBuf buffer, int index) {
+        return isBypassed(buffer, index) ? FIRST_BYPASS_TAG - buffer.getInt(index) : buffer.getInt(index);
+    }
+
+    /** Returns the size of a record in the file, with its prefix. */
     static long getRecordBytes(ByteBuf buffer, int index) {
+        return isBypassed(buffer, index)
+                ? BATCH_PREFIX_BYTES + RecordBatches.HEADER_BYTES
+                : getCachedRecordBytes(buffer, index);
+    }
+
+    /** Returns the size of a record as it was appended to the ring, with its prefix. */
+    static long getCachedRecordBytes(ByteBuf buffer, int index) {
         return isFragment(buffer, index)
                 ? (long) FRAGMENT_PREFIX_BYTES + buffer.getInt(index + 4)
                 : (long) BATCH_PREFIX_BYTES + RecordBatches.getSizeBytes(buffer, index + BATCH_PREFIX_BYTES);
@@ -62,7 +91,7 @@ final class WalFormat {
 
     /** Extends a body checksum, which starts at 0, by the record at {@code index}. */
     static long updateBodyChecksum(long checksum, ByteBuf buffer, int index) {
-        if (!isFragment(buffer, index)) {
+        if (isCompleteBatch(buffer, index)) {
             long withPrefix = RecordBatches.mixBits(checksum ^ buffer.getLong(index));
             return RecordBatches.updateChecksum(withPrefix, buffer, index + BATCH_PREFIX_BYTES);
         }

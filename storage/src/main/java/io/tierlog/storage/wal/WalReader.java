@@ -22,6 +22,9 @@ public final class WalReader {
 
         void replayBatch(int logId, long highWatermark, long position) throws IOException;
 
+        /** Like {@link #replayBatch}, but the ring holds only the header: the batch is durable in its segment file. */
+        void replayBypassedBatch(int logId, long highWatermark, long position) throws IOException;
+
         void replayChange(ByteBuf change) throws IOException;
     }
 
@@ -104,7 +107,7 @@ public final class WalReader {
                 return false;
             }
             ring.unwrapRecord(index, (int) length);
-            if (!WalFormat.isFragment(buffer, index) && !isBatchIntact(index, (int) length)) {
+            if (WalFormat.isCompleteBatch(buffer, index) && !isBatchIntact(index, (int) length)) {
                 return false;
             }
             checksum = WalFormat.updateBodyChecksum(checksum, buffer, index);
@@ -135,7 +138,12 @@ public final class WalReader {
                 int uncommittedCount = buffer.getInt(index + 4);
                 long baseOffset = RecordBatches.getBaseOffset(buffer, index + WalFormat.BATCH_PREFIX_BYTES);
                 long highWatermark = uncommittedCount == Integer.MAX_VALUE ? 0 : baseOffset - uncommittedCount;
-                handler.replayBatch(buffer.getInt(index), highWatermark, position + WalFormat.BATCH_PREFIX_BYTES);
+                int logId = WalFormat.getLogId(buffer, index);
+                if (WalFormat.isBypassed(buffer, index)) {
+                    handler.replayBypassedBatch(logId, highWatermark, position + WalFormat.BATCH_PREFIX_BYTES);
+                } else {
+                    handler.replayBatch(logId, highWatermark, position + WalFormat.BATCH_PREFIX_BYTES);
+                }
             }
             position += WalFormat.getRecordBytes(buffer, index);
         }

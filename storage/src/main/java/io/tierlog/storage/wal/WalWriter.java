@@ -13,13 +13,20 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Appends records to the {@link TailRing} and commits them in groups, with one synced write at a time. Owned by the
- * shard's event loop.
+ * shard's event loop. Positions are those of the ring; the files have lower ones, since they lack bypassed batches.
  */
 public final class WalWriter {
     /** The owner of the logs. */
     public interface Listener {
         /** Returns the lowest position whose batch the ring must keep, or {@link Long#MAX_VALUE}. */
         long getRetainedPosition();
+
+        /**
+         * May pass batches of the frame that is about to be sealed to {@link WalWriter#bypassBatch}.
+         *
+         * @return false if it passed none; otherwise it runs {@code onDurable} later, when segment files hold them durably
+         */
+        boolean startBypassWrites(Runnable onDurable);
 
         /** Reports that the write of every record so far has started. */
         void onRecordsSealed();
@@ -28,12 +35,16 @@ public final class WalWriter {
         void onWriteCompleted();
     }
 
+    /** The range of a frame in the ring, without padding, and its start in the files. */
+    private record Frame(long startPosition, long endPosition, long filePosition) {}
+
     private final NodeEnvironment environment;
     private final EventLoop loop;
     private final Worker worker;
     private final TailRing ring;
     private final ByteBuf buffer;
     private final WalFiles files;
+    private final FrameCompactor compactor;
     private final long salt;
     private final Listener listener;
     private final LongAdder writeCount;
@@ -53,6 +64,10 @@ public final class WalWriter {
     /** A lower bound of the position up to which the ring may be filled. */
     private long limitPosition;
 
+    /** The bytes that the files lack: of the sealed frames, in whole blocks, and of the frame that is being sealed. */
+    private long omittedBytes;
+
+    private long frameOmittedBytes;
     private long bodyChecksum;
     private boolean isWriteScheduled;
     private long syncIntervalNanos;
@@ -65,6 +80,7 @@ public final class WalWriter {
             TailRing ring,
             WalFiles files,
             long salt,
+            int stagingBytes,
             Listener listener) {
         this.environment = environment;
         this.loop = loop;
@@ -72,6 +88,8 @@ public final class WalWriter {
         this.ring = ring;
         this.buffer = ring.getBuffer();
         this.files = files;
+        this.compactor =
+                new FrameCompactor(ring, files, salt, environment.disk().allocateAlignedBuffer(stagingBytes));
         this.salt = salt;
         this.listener = listener;
         Metrics metrics = environment.metrics();
@@ -95,6 +113,16 @@ public final class WalWriter {
 
     public long getEndPosition() {
         return endPosition;
+    }
+
+    /** Returns the position in the files that corresponds to the end position. */
+    public long getFileEndPosition() {
+        return endPosition - omittedBytes;
+    }
+
+    /** Returns the position at which the next frame starts. */
+    public long getSealedPosition() {
+        return sealedPosition;
     }
 
     public long getSyncedPosition() {
@@ -137,6 +165,13 @@ public final class WalWriter {
         RecordBatches.assignPosition(buffer, index + WalFormat.BATCH_PREFIX_BYTES, baseOffset, epoch);
         endRecord(index, WalFormat.BATCH_PREFIX_BYTES + sizeBytes);
         return endPosition - sizeBytes;
+    }
+
+    /** Within {@link Listener#startBypassWrites}: leaves out the body of the unsealed batch at {@code position}. */
+    public void bypassBatch(long position) {
+        int index = ring.getIndex(position - WalFormat.BATCH_PREFIX_BYTES);
+        WalFormat.markBypassed(buffer, index);
+        frameOmittedBytes += WalFormat.getCachedRecordBytes(buffer, index) - WalFormat.getRecordBytes(buffer, index);
     }
 
     /** Appends a change of any size other than a batch. It waits on the heap while the ring is full. */
@@ -203,30 +238,45 @@ public final class WalWriter {
     }
 
     private void startWrite() {
-        long startPosition = sealedPosition;
-        WalFormat.writeFrameHeader(
-                buffer, ring.getIndex(startPosition), salt, startPosition, endPosition - startPosition, bodyChecksum);
-        long frameEndPosition = WalFormat.alignToBlock(endPosition);
-        endPosition = frameEndPosition;
-        sealedPosition = frameEndPosition;
+        Frame frame = new Frame(sealedPosition, endPosition, sealedPosition - omittedBytes);
+        long length = endPosition - sealedPosition;
+        frameOmittedBytes = 0;
+        // While changes are queued, the logs are ahead of the WAL, and replay might not create their open segments.
+        boolean isCompacted = queuedChanges.isEmpty()
+                && listener.startBypassWrites(() -> worker.execute(() -> writeFrame(frame, true)));
+        if (!isCompacted) {
+            WalFormat.writeFrameHeader(
+                    buffer, ring.getIndex(sealedPosition), salt, frame.filePosition(), length, bodyChecksum);
+            worker.execute(() -> writeFrame(frame, false));
+        }
+        long fileBytes = WalFormat.alignToBlock(length - frameOmittedBytes);
+        writtenBytes.add(fileBytes);
+        omittedBytes += WalFormat.alignToBlock(length) - fileBytes;
+        endPosition = WalFormat.alignToBlock(endPosition);
+        sealedPosition = endPosition;
         lastWriteNanos = environment.clock().getMonotonicNanos();
-        worker.execute(() -> writeFrame(startPosition, frameEndPosition));
         if (queuedChanges.isEmpty()) {
             listener.onRecordsSealed();
         }
     }
 
     /** Runs on the worker. */
-    private void writeFrame(long startPosition, long frameEndPosition) {
+    private void writeFrame(Frame frame, boolean isCompacted) {
         long startNanos = environment.clock().getMonotonicNanos();
         try {
-            files.writeRange(ring, startPosition, frameEndPosition);
+            if (isCompacted) {
+                compactor.writeFrame(frame.startPosition(), frame.endPosition(), frame.filePosition());
+            } else {
+                files.writeRange(
+                        ring, frame.startPosition(), WalFormat.alignToBlock(frame.endPosition()), frame.filePosition());
+            }
         } catch (IOException e) {
-            environment.fatalErrorHandler().accept(new IOException("WAL write failed at position=" + startPosition, e));
+            environment
+                    .fatalErrorHandler()
+                    .accept(new IOException("WAL write failed at position=" + frame.filePosition(), e));
             return;
         }
         writeCount.increment();
-        writtenBytes.add(frameEndPosition - startPosition);
         writeDuration.recordDuration(environment.clock().getMonotonicNanos() - startNanos);
         loop.execute(this::completeWrite);
     }

@@ -41,6 +41,11 @@ class SyncBeforeAcknowledgementTest {
     private static final int BROKER_COUNT = 3;
     private static final int RECORDS_PER_PARTITION = 100;
 
+    private static final int LARGE_RECORDS_PER_PARTITION = 10;
+
+    /** Enough for a batch to bypass the WAL, so that the sync of its segment file counts. */
+    private static final int LARGE_PADDING_BYTES = 140_000;
+
     /** Delays some file writes, so that each replica is sometimes the last one and a missing wait would show. */
     private static final String WRITE_DELAY = "inject=pwrite64:delay_enter=20000:when=2+3";
 
@@ -64,7 +69,7 @@ class SyncBeforeAcknowledgementTest {
                 .get()
                 .get(TOPIC)
                 .topicId();
-        produceRecords("all", "warm-up");
+        produceRecords("all", "warm-up", RECORDS_PER_PARTITION, 0);
 
         List<Long> pids = new ArrayList<>();
         for (NodeName broker : cluster.listNodes(NodeName.Kind.BROKER)) {
@@ -77,8 +82,11 @@ class SyncBeforeAcknowledgementTest {
         Path traceFile = cluster.getDirectory().getPath().resolve("system-calls.txt");
         Process tracer = startTracer(pids, traceFile);
         Set<Descriptor> synchronousDescriptors = listSynchronousDescriptors(pids);
-        List<Acknowledgement> allReplicaAcknowledgements = produceRecords("all", "all-replicas");
-        List<Acknowledgement> leaderAcknowledgements = produceRecords("1", "leader-only");
+        List<Acknowledgement> allReplicaAcknowledgements =
+                produceRecords("all", "all-replicas", RECORDS_PER_PARTITION, 0);
+        List<Acknowledgement> largeAcknowledgements =
+                produceRecords("all", "large", LARGE_RECORDS_PER_PARTITION, LARGE_PADDING_BYTES);
+        List<Acknowledgement> leaderAcknowledgements = produceRecords("1", "leader-only", RECORDS_PER_PARTITION, 0);
         synchronousDescriptors.addAll(listSynchronousDescriptors(pids));
         tracer.destroy();
         tracer.waitFor();
@@ -91,6 +99,9 @@ class SyncBeforeAcknowledgementTest {
                 countOccurrences(allReplicaSyncCounts), countOccurrences(leaderSyncCounts));
         assertThat(allReplicaSyncCounts)
                 .hasSize(BROKER_COUNT * RECORDS_PER_PARTITION)
+                .containsOnly((long) BROKER_COUNT);
+        assertThat(countSyncsBeforeResponses(trace, largeAcknowledgements))
+                .hasSize(BROKER_COUNT * LARGE_RECORDS_PER_PARTITION)
                 .containsOnly((long) BROKER_COUNT);
         // The control: acks=1 waits for one sync only, and the trace must be able to show that.
         assertThat(leaderSyncCounts).doesNotContain(0L).anyMatch(count -> count < BROKER_COUNT);
@@ -117,16 +128,18 @@ class SyncBeforeAcknowledgementTest {
     }
 
     /** One producer for each partition sends one record at a time, so that a response acknowledges exactly one. */
-    private List<Acknowledgement> produceRecords(String acks, String label) throws Exception {
+    private List<Acknowledgement> produceRecords(String acks, String label, int recordCount, int paddingBytes)
+            throws Exception {
         List<Acknowledgement> acknowledgements = new CopyOnWriteArrayList<>();
         List<Future<?>> producers = new ArrayList<>();
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             IntStream.range(0, BROKER_COUNT)
                     .forEach(partition -> producers.add(executor.submit(() -> {
                         try (var producer = clients.createProducer(Map.of("acks", acks, "linger.ms", 0))) {
-                            for (int index = 0; index < RECORDS_PER_PARTITION; index++) {
+                            for (int index = 0; index < recordCount; index++) {
                                 String value = "<%s %d %d>".formatted(label, partition, index);
-                                long offset = producer.send(new ProducerRecord<>(TOPIC, partition, null, value))
+                                long offset = producer.send(new ProducerRecord<>(
+                                                TOPIC, partition, null, value + " ".repeat(paddingBytes)))
                                         .get()
                                         .offset();
                                 acknowledgements.add(new Acknowledgement(partition, offset, value));

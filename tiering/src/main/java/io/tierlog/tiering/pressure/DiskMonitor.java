@@ -135,7 +135,7 @@ public final class DiskMonitor {
         return bytesPerSecond < 1 ? -1 : (long) (remainingBytes / bytesPerSecond * 1000);
     }
 
-    /** The WAL and the checkpoints count against the configured capacity, but never take more than half of it. */
+    /** The WAL, checkpoints and spare files count against the configured capacity, but never take more than half of it. */
     private long computeConfiguredCapacityBytes() {
         long configuredBytes = config.localCapacityBytes().orElse(Long.MAX_VALUE);
         return Math.max(1, Math.max(configuredBytes / 2, configuredBytes - storage.getOverheadBytes()));

@@ -1,0 +1,168 @@
+package io.tierlog.storage.segment;
+
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
+import io.tierlog.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of removed segments of one data directory. A new segment overwrites one of them if it can: an overwrite
+ * allocates no blocks, its sync commits no metadata, and nothing is discarded. The others are deleted on a thread of their
+ * own, because a deletion takes time in proportion to the file's size. Thread-safe.
+ */
+public final class SpareFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpareFiles.class);
+
+    /** Spare blocks take at most this fraction of the file system's free space. */
+    private static final int FREE_SPACE_DIVISOR = 4;
+
+    private record Spare(Path path, long sizeBytes, long startOffset) {}
+
+    private final NodeEnvironment environment;
+    private final Disk disk;
+    private final StorageConfig config;
+    private final Path directory;
+    private final EventLoop timerLoop;
+    private final Worker deletionWorker;
+    private final LongAdder reuseCount;
+
+    /** Oldest first. */
+    private final Set<Spare> spares = new LinkedHashSet<>();
+
+    /** The bytes of the files in {@link #directory}, and of the ends of reused files that are not yet overwritten. */
+    private final AtomicLong spareBytes = new AtomicLong();
+
+    public SpareFiles(NodeEnvironment environment, StorageConfig config, Path directory, EventLoop timerLoop) {
+        this.environment = environment;
+        this.disk = environment.disk();
+        this.config = config;
+        this.directory = directory;
+        this.timerLoop = timerLoop;
+        deletionWorker = environment.threads().createWorker("file-deletion", 1, Threads.Priority.BACKGROUND);
+        reuseCount = environment
+                .metrics()
+                .createCounter("segment_files_reused_total", "New segments that overwrote the file of a deleted one");
+    }
+
+    /** Lists the files that the previous process has left, and deletes them after the time that a spare file lasts. */
+    public void expireExistingFiles() throws IOException {
+        for (String name : disk.listDirectory(directory)) {
+            Path path = directory.resolve(name);
+            Spare spare = new Spare(path, disk.getFileSize(path), -1);
+            spareBytes.addAndGet(spare.sizeBytes());
+            runAfterExpiration(() -> deleteSpare(spare));
+        }
+    }
+
+    public long getSpareBytes() {
+        return spareBytes.get();
+    }
+
+    /**
+     * Removes the file of a segment from its directory, if it exists. The removal need not survive a power loss, since
+     * start-up deletes a file that reappears.
+     */
+    void removeFile(SegmentFile file, boolean isReusable) throws IOException {
+        spareBytes.addAndGet(-file.reusedTailBytes);
+        file.reusedTailBytes = 0;
+        Spare spare;
+        try {
+            long sizeBytes = disk.getFileSize(file.getPath());
+            if (sizeBytes < config.minSpareFileBytes()) {
+                disk.delete(file.getPath());
+                return;
+            }
+            spare = new Spare(directory.resolve(environment.generateId() + ".spare"), sizeBytes, file.getStartOffset());
+            disk.createDirectories(directory);
+            disk.rename(file.getPath(), spare.path());
+        } catch (NoSuchFileException _) {
+            return;
+        }
+        long totalBytes = spareBytes.addAndGet(spare.sizeBytes());
+        if (!isReusable
+                || totalBytes > config.maxSpareBytes()
+                || totalBytes > disk.getUsableBytes(directory) / FREE_SPACE_DIVISOR) {
+            deleteSpare(spare);
+            return;
+        }
+        // If the old name reappeared after a power loss, replay would write the old batches over the new ones.
+        disk.syncDirectory(file.getDirectory());
+        addSpare(spare);
+        runAfterExpiration(() -> {
+            if (removeSpare(spare)) {
+                deleteSpare(spare);
+            }
+        });
+    }
+
+    /** Gives the missing {@code file} the blocks of a spare file of a suitable size, if there is one. */
+    void reuseSpare(SegmentFile file) throws IOException {
+        Spare spare = takeSpare(file);
+        if (spare == null) {
+            return;
+        }
+        try {
+            disk.rename(spare.path(), file.getPath());
+            file.reusedTailBytes = spare.sizeBytes();
+            reuseCount.increment();
+        } catch (NoSuchFileException _) {
+            // The operator has deleted the spare file.
+            spareBytes.addAndGet(-spare.sizeBytes());
+        }
+    }
+
+    /** Records that {@code file} has received {@code sizeBytes} more, or {@link Long#MAX_VALUE} if it is complete. */
+    void recordOverwrite(SegmentFile file, long sizeBytes) {
+        long overwrittenBytes = Math.min(sizeBytes, file.reusedTailBytes);
+        file.reusedTailBytes -= overwrittenBytes;
+        spareBytes.addAndGet(-overwrittenBytes);
+    }
+
+    /** The start offsets must differ, so that after a lost write the old batches fail the reader's check of offsets. */
+    private synchronized @Nullable Spare takeSpare(SegmentFile file) {
+        for (Spare spare : spares) {
+            if (spare.sizeBytes() / 2 <= file.getExpectedBytes()
+                    && spare.sizeBytes() >= file.getExpectedBytes() / 2
+                    && spare.startOffset() != file.getStartOffset()) {
+                spares.remove(spare);
+                return spare;
+            }
+        }
+        return null;
+    }
+
+    private synchronized void addSpare(Spare spare) {
+        spares.add(spare);
+    }
+
+    private synchronized boolean removeSpare(Spare spare) {
+        return spares.remove(spare);
+    }
+
+    private void runAfterExpiration(Runnable task) {
+        timerLoop.execute(() -> timerLoop.schedule(config.checkpointInterval(), task));
+    }
+
+    private void deleteSpare(Spare spare) {
+        deletionWorker.execute(() -> {
+            try {
+                disk.delete(spare.path());
+                spareBytes.addAndGet(-spare.sizeBytes());
+            } catch (IOException e) {
+                LOGGER.warn("Cannot delete path={}; the next start tries again: {}", spare.path(), e.toString());
+            }
+        });
+    }
+}
