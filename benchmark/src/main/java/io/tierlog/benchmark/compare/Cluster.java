@@ -1,6 +1,7 @@
 package io.tierlog.benchmark.compare;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** A running system with three brokers and three controllers. Its {@link Workspace} stops it. Thread-safe. */
@@ -12,6 +13,9 @@ interface Cluster {
 
     List<ProcessHandle> getControllers();
 
-    /** Erases the data of the broker {@code brokerId} (from 1), which must not be running, and starts it. */
-    void replaceBroker(int brokerId) throws IOException, InterruptedException;
+    /** Returns the data directory of the broker {@code brokerId} (from 1). */
+    Path getDataDirectory(int brokerId);
+
+    /** Starts the broker {@code brokerId} (from 1), which must not be running. Its data directory may be missing. */
+    void startBroker(int brokerId) throws IOException, InterruptedException;
 }

@@ -7,6 +7,8 @@ enum ClusterFault {
     TERM,
     /** SIGSTOP. The broker stays frozen until the run ends. */
     STOP,
+    /** SIGKILL, and then a start with the same disk. */
+    RESTART,
     /** SIGKILL, and then a start with an erased disk. */
     REBUILD,
     /** The store resets every request until the run ends. */

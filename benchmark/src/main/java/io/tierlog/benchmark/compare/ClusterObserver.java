@@ -9,6 +9,8 @@ import io.tierlog.benchmark.run.StepObserver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +23,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,10 +68,7 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
         fault = config.getFault(load.getWorkload());
         faultDelaySeconds = config.faultDelaySeconds;
         // Broker 1 never gets the fault.
-        leaders = new LeaderMonitor(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), workspace.basePort),
-                load.getTopic(),
-                new FleetSecurity(load.getClientProperties()));
+        leaders = createLeaderMonitor(1);
     }
 
     @Override
@@ -104,26 +105,52 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
             return Map.of();
         }
         ProcessHandle broker = cluster.getBrokers().get(FAULT_BROKER_ID - 1);
-        String signal = fault == ClusterFault.REBUILD ? "KILL" : fault.name();
+        boolean startsAgain = fault == ClusterFault.RESTART || fault == ClusterFault.REBUILD;
+        String signal = startsAgain ? "KILL" : fault.name();
         LOG.info("Sending SIG{} to broker {}", signal, FAULT_BROKER_ID);
         long signalNanos = System.nanoTime();
         workspace.runCommand(
                 "signal", layout.generatorCpus(), List.of("sh", "-c", "kill -s " + signal + " " + broker.pid()));
-        return fault == ClusterFault.REBUILD
-                ? Map.of("rebuild seconds", rebuildBroker(broker))
+        return startsAgain
+                ? restartBroker(broker)
                 : Map.of("new leaders ms", leaders.waitForNewLeaders(FAULT_BROKER_ID, signalNanos));
     }
 
-    /** Returns the time from the erasure until every ISR is complete, or infinity after the timeout. */
-    private double rebuildBroker(ProcessHandle killedBroker) throws IOException, InterruptedException {
+    /** Both times begin with the start command. A time is infinite after its timeout. */
+    private Map<String, Double> restartBroker(ProcessHandle killedBroker) throws IOException, InterruptedException {
         Workspace.killProcesses(List.of(killedBroker));
+        Map<String, Double> metrics = new LinkedHashMap<>();
         try (TopicAdmin admin = new TopicAdmin(load)) {
             if (!waitForIsrState(admin, false)) {
                 throw new IOException("The killed broker is still in every ISR after " + REBUILD_TIMEOUT);
             }
+            Path dataDirectory = cluster.getDataDirectory(FAULT_BROKER_ID);
+            metrics.put("local GB", sumFileBytes(dataDirectory) / 1e9);
+            if (fault == ClusterFault.REBUILD) {
+                Utils.delete(dataDirectory.toFile());
+            }
             long startNanos = System.nanoTime();
-            cluster.replaceBroker(FAULT_BROKER_ID);
-            return waitForIsrState(admin, true) ? (System.nanoTime() - startNanos) / 1e9 : Double.POSITIVE_INFINITY;
+            cluster.startBroker(FAULT_BROKER_ID);
+            metrics.put(
+                    "serving seconds",
+                    createLeaderMonitor(FAULT_BROKER_ID).waitUntilServing(FAULT_BROKER_ID, startNanos) / 1000);
+            metrics.put(
+                    "rebuild seconds",
+                    waitForIsrState(admin, true) ? (System.nanoTime() - startNanos) / 1e9 : Double.POSITIVE_INFINITY);
+        }
+        return metrics;
+    }
+
+    private LeaderMonitor createLeaderMonitor(int brokerId) {
+        return new LeaderMonitor(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), workspace.basePort + brokerId - 1),
+                load.getTopic(),
+                new FleetSecurity(load.getClientProperties()));
+    }
+
+    private static long sumFileBytes(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.mapToLong(path -> path.toFile().length()).sum();
         }
     }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -50,6 +51,7 @@ public final class Comparison {
         config.systems.forEach(this::addSystem);
         LoadConfig.requireRange("repeats", config.repeatCount, 1, 100);
         LoadConfig.requireRange("fault-delay-seconds", config.faultDelaySeconds, 0, 86_400);
+        LoadConfig.requireRange("idle-seconds", config.idleSeconds, 0, 86_400);
         LoadConfig.requireRange("broker-cores", config.cpusPerBroker, 1, 64);
         if (!systemDirectories.keySet().containsAll(config.systemRates.keySet())) {
             throw new IllegalArgumentException("--system-rate names %s, but the systems are %s"
@@ -166,6 +168,11 @@ public final class Comparison {
             try (ClusterObserver observer =
                     new ClusterObserver(workspace, layout, cluster, store, load, replay, config)) {
                 RunResult run = new WorkloadRunner(load, replay, method, observer).runWorkload(name, Instant.now());
+                if (config.idleSeconds > 0) {
+                    Duration idleDuration = Duration.ofSeconds(config.idleSeconds);
+                    Thread.sleep(idleDuration);
+                    run = run.addMetrics(ResourceMonitor.measureIdleCpu(cluster, idleDuration));
+                }
                 return fault == ClusterFault.NONE
                         ? run
                         : new RunResult(name, run.workload() + " " + fault, run.search(), run.steps());

@@ -49,6 +49,11 @@ public final class ComparisonConfig {
             description = "From the start of the measurement. Default: ${DEFAULT-VALUE}.")
     int faultDelaySeconds = 5;
 
+    @Option(
+            names = "--idle-seconds",
+            description = "After the clients have closed, wait this long, and then measure the CPU use for this long.")
+    int idleSeconds;
+
     @Option(names = "--store-latency-ms", description = "Default: ${DEFAULT-VALUE}.")
     int storeLatencyMs = 30;
 

@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.utils.Utils;
 
 /** Apache Kafka in KRaft mode with tiered storage, tuned as {@code docs/benchmarks.md} describes. */
 final class KafkaCluster implements Cluster {
@@ -71,14 +70,16 @@ final class KafkaCluster implements Cluster {
     }
 
     @Override
-    public void replaceBroker(int brokerId) throws IOException, InterruptedException {
-        Utils.delete(getDataDirectory(brokerId).toFile());
+    public void startBroker(int brokerId) throws IOException, InterruptedException {
         startNodes(List.of(brokerId));
     }
 
     private void startNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
         List<Process> formatters = new ArrayList<>();
         for (int nodeId : nodeIds) {
+            if (Files.exists(getDataDirectory(nodeId))) {
+                continue;
+            }
             formatters.add(workspace.startProcess(
                     "format",
                     layout.generatorCpus(),
@@ -173,7 +174,8 @@ final class KafkaCluster implements Cluster {
         return workspace.logDirectory.resolve(getNodeName(nodeId) + ".properties");
     }
 
-    private Path getDataDirectory(int nodeId) {
+    @Override
+    public Path getDataDirectory(int nodeId) {
         return workspace.dataDirectory.resolve(getNodeName(nodeId));
     }
 }

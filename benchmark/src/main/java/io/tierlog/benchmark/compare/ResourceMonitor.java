@@ -2,6 +2,7 @@ package io.tierlog.benchmark.compare;
 
 import io.tierlog.benchmark.measure.LoadResult;
 import io.tierlog.localstore.proxy.ProxyStatistics;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,6 +68,19 @@ final class ResourceMonitor implements AutoCloseable {
         brokerThreadCpu = new ThreadCpuCounter(cluster.getBrokers());
         initialTraffic = store.getTraffic();
         sampler.scheduleAtFixedRate(this::sampleProcesses, 0, 1, TimeUnit.SECONDS);
+    }
+
+    /** Waits for {@code duration}, and returns the CPU use of the mean broker and controller in that time. */
+    static Map<String, Double> measureIdleCpu(Cluster cluster, Duration duration) throws InterruptedException {
+        CpuCounter brokers = new CpuCounter(cluster::getBrokers);
+        CpuCounter controllers = new CpuCounter(cluster::getControllers);
+        Thread.sleep(duration);
+        double percentPerCpuSecond = 100.0 / duration.toSeconds();
+        Map<String, Double> metrics = new LinkedHashMap<>();
+        metrics.put("idle broker CPU %", brokers.sampleSeconds() * percentPerCpuSecond / CpuLayout.BROKER_COUNT);
+        metrics.put(
+                "idle controller CPU %", controllers.sampleSeconds() * percentPerCpuSecond / Cluster.CONTROLLER_COUNT);
+        return metrics;
     }
 
     synchronized Map<String, Double> computeMetrics(LoadResult load, boolean hasReplay) {

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,10 +67,13 @@ final class TierlogCluster implements Cluster {
     }
 
     @Override
-    public void replaceBroker(int brokerId) throws IOException, InterruptedException {
-        String name = brokerNames.get(brokerId - 1);
-        Utils.delete(directory.resolve(name).resolve("data").toFile());
-        runLauncher(List.of("--node", name));
+    public Path getDataDirectory(int brokerId) {
+        return directory.resolve(brokerNames.get(brokerId - 1)).resolve("data");
+    }
+
+    @Override
+    public void startBroker(int brokerId) throws IOException, InterruptedException {
+        runLauncher(List.of("--node", brokerNames.get(brokerId - 1)));
     }
 
     /** The controllers inherit the launcher's CPUs. */

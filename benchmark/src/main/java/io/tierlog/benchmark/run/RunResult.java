@@ -2,6 +2,7 @@ package io.tierlog.benchmark.run;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -20,6 +21,15 @@ public record RunResult(String system, String workload, boolean search, List<Ste
         return steps.stream()
                 .filter(step -> isVerified() && step.getVerdict() == StepResult.Verdict.PASS)
                 .max(Comparator.comparingDouble(StepResult::offeredRate));
+    }
+
+    /** Returns a copy in which every step also has {@code metrics}, which describe the whole run. */
+    public RunResult addMetrics(Map<String, Double> metrics) {
+        return new RunResult(
+                system,
+                workload,
+                search,
+                steps.stream().map(step -> step.addMetrics(metrics)).toList());
     }
 
     /** Combines the results of two generators that ran the same rates at the same time. */

@@ -3,6 +3,7 @@ package io.tierlog.benchmark.run;
 import io.tierlog.benchmark.measure.Latency;
 import io.tierlog.benchmark.measure.LoadResult;
 import io.tierlog.benchmark.replay.ReplayResult;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -49,6 +50,12 @@ public record StepResult(
     public List<String> listViolations() {
         return Stream.concat(load.violations().stream(), replay.violations().stream())
                 .toList();
+    }
+
+    StepResult addMetrics(Map<String, Double> metrics) {
+        Map<String, Double> allMetrics = new LinkedHashMap<>(clusterMetrics);
+        allMetrics.putAll(metrics);
+        return new StepResult(offeredRate, latencyLimitMs, requiredWindowCount, windows, load, replay, allMetrics);
     }
 
     StepResult mergeWith(StepResult other) {
