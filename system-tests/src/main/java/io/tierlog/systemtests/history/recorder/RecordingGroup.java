@@ -78,7 +78,7 @@ final class RecordingGroup {
                             new AssignmentListener(context, member, assignmentTimesNanos));
             long commitNanos = context.getTimeNanos();
             while (!shouldLeave.getAsBoolean()) {
-                resumePartitions(member);
+                resumePartitions(member, assignmentTimesNanos.keySet());
                 member.pollRecords();
                 member.getPositions()
                         .forEach((partition, offset) -> highestPositions.merge(partition, offset, Math::max));
@@ -90,9 +90,13 @@ final class RecordingGroup {
         }
     }
 
-    /** Starts the newly assigned partitions at their commits. They stay paused until that fetch succeeds. */
-    private void resumePartitions(RecordingConsumer member) {
-        Set<TopicPartition> partitions = new HashSet<>(member.getConsumer().assignment());
+    /**
+     * Starts the newly assigned partitions at their commits. They stay paused until that fetch succeeds.
+     * {@code assignedPartitions} comes from the listener, because a KIP-848 consumer's {@code assignment()} still has a
+     * partition for a moment after its revocation.
+     */
+    private void resumePartitions(RecordingConsumer member, Set<TopicPartition> assignedPartitions) {
+        Set<TopicPartition> partitions = new HashSet<>(assignedPartitions);
         partitions.removeAll(member.getPositions().keySet());
         if (partitions.isEmpty()) {
             return;
@@ -150,11 +154,12 @@ final class RecordingGroup {
             // Without a position, the poll in progress would fail for a partition that has no commit.
             partitions.forEach(partition -> member.getConsumer().seek(partition, 0));
             member.getConsumer().pause(partitions);
-            onPartitionsRevoked(partitions);
+            partitions.forEach(member.getPositions()::remove);
         }
 
         @Override
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            partitions.forEach(assignmentTimesNanos::remove);
             partitions.forEach(member.getPositions()::remove);
         }
     }
