@@ -1,8 +1,14 @@
 package io.tierlog.systemtests.history;
 
+import static org.apache.kafka.common.acl.AclOperation.CREATE;
+import static org.apache.kafka.common.acl.AclOperation.DELETE;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+import static org.apache.kafka.common.acl.AclOperation.READ;
+import static org.apache.kafka.common.acl.AclOperation.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.systemtests.harness.SecuredCluster;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.history.checker.CheckReport;
 import io.tierlog.systemtests.history.checker.HistoryChecker;
@@ -11,14 +17,21 @@ import io.tierlog.systemtests.history.recorder.RecorderConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The history check on a local cluster. The system properties {@code history.seed} and {@code history.rounds} vary it. */
+/**
+ * The history check on a local cluster. The system properties {@code history.seed} and {@code history.rounds} vary it, and
+ * {@code history.secured=true} adds TLS, SCRAM, ACLs and a user without permissions.
+ */
 class RandomFaultHistoryTest {
+    private static final String NAME_PREFIX = "history";
     private static final int RECORDS_PER_SECOND = 3000;
 
     @RegisterExtension
@@ -27,17 +40,27 @@ class RandomFaultHistoryTest {
     @Test
     void keepsEveryPromiseUnderRandomFaults() throws Exception {
         long seed = Long.getLong("history.seed", 1);
-        startClusterWithRacks();
+        cluster.setBrokerCount(4);
+        Map<String, String> clientProperties = new HashMap<>();
+        Map<String, String> unauthorizedProperties = null;
+        if (Boolean.getBoolean("history.secured")) {
+            SecuredCluster secured = SecuredCluster.start(cluster);
+            clientProperties = createUser(secured, "recorder", CREATE, WRITE, READ, DELETE);
+            secured.allowOperation("recorder", READ, ResourceType.GROUP, NAME_PREFIX);
+            unauthorizedProperties = createUser(secured, "guest", DESCRIBE);
+        } else {
+            cluster.start();
+            clientProperties.put("bootstrap.servers", cluster.getBootstrapServers());
+        }
+        assignRacks();
         Path file = cluster.getDirectory().getPath().resolve("history.gz");
         RecorderConfig config = new RecorderConfig(
-                Map.of("bootstrap.servers", cluster.getBootstrapServers()),
-                null,
-                "history",
+clientProperties, unauthorizedProperties, NAME_PREFIX,
                 RECORDS_PER_SECOND,
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
                 seed);
         try (HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
-            new RandomFaults(cluster, new TopicPartition("history-evicted", 0), seed)
+            new RandomFaults(cluster, new TopicPartition(NAME_PREFIX + "-evicted", 0), seed)
                     .injectFaults(Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
             recorder.finishRecording();
@@ -57,11 +80,26 @@ class RandomFaultHistoryTest {
                 HistoryChecker.ERRORS)) {
             assertThat(report.getCounter(counter)).as(counter).isPositive();
         }
+        if (unauthorizedProperties != null) {
+            for (String api : List.of("Produce", "Fetch", "DeleteRecords")) {
+                assertThat(report.getCounter(HistoryChecker.REFUSALS + api)).as(api).isPositive();
+            }
+        }
+    }
+
+    /** Returns the client properties of a new user who has {@code topicOperations} on the recorder's topics. */
+    private Map<String, String> createUser(SecuredCluster secured, String userName, AclOperation... topicOperations) throws Exception {
+        secured.createUser(userName);
+        for (AclOperation operation : topicOperations) {
+            secured.allowOperation(userName, operation, ResourceType.TOPIC, NAME_PREFIX);
+        }
+        Map<String, String> properties = secured.createSettings(userName, SecuredCluster.PASSWORD);
+        properties.put("bootstrap.servers", cluster.getBootstrapServers());
+        return properties;
     }
 
     /** Consumers read from followers only if the brokers have racks. */
-    private void startClusterWithRacks() throws Exception {
-        cluster.setBrokerCount(4).start();
+    private void assignRacks() throws Exception {
         NodeName[] brokers = cluster.listNodes(NodeName.Kind.BROKER);
         cluster.stopNodes(brokers);
         for (NodeName broker : brokers) {
