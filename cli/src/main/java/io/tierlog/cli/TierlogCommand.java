@@ -15,6 +15,7 @@ import io.tierlog.cli.operator.FlushCommand;
 import io.tierlog.cli.operator.LocateCommand;
 import io.tierlog.cli.operator.PartitionCommand;
 import io.tierlog.cli.operator.StatusCommand;
+import io.tierlog.cli.placement.BrokerCommand;
 import io.tierlog.cli.recovery.EnableDeletionCommand;
 import io.tierlog.cli.recovery.RestoreCommand;
 import io.tierlog.cli.recovery.VerifyCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
             LocateCommand.class,
             FlushCommand.class,
             PartitionCommand.class,
+            BrokerCommand.class,
             VerifyCommand.class,
             RestoreCommand.class,
             EnableDeletionCommand.class,

@@ -30,7 +30,7 @@ public final class OffsetsTopic {
         return new ControllerRequest.CreateTopic(
                 Topic.OFFSETS_TOPIC_NAME,
                 PARTITION_COUNT,
-                Math.min(REPLICATION_FACTOR, image.brokers().size()),
+                Math.min(REPLICATION_FACTOR, image.listAssignableBrokers().size()),
                 List.of(),
                 settings,
                 false);

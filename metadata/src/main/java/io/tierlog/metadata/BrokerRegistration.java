@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param brokerEpoch increases with every registration
  * @param startId identifies the process, so that a repeated registration changes nothing
  * @param directoryId identifies the data directory; an erased directory gets a new one
+ * @param drained the broker gets no new replica; unlike the other components, this outlasts a restart
  */
 public record BrokerRegistration(
         int brokerId,
@@ -20,7 +21,8 @@ public record BrokerRegistration(
         Endpoint replicationAddress,
         @Nullable String rack,
         int shardCount,
-        Status status) {
+        Status status,
+        boolean drained) {
 
     /** Whether the broker may lead partitions and join ISRs; only an active one may. */
     public enum Status {
@@ -32,6 +34,14 @@ public record BrokerRegistration(
     }
 
     public BrokerRegistration withStatus(Status newStatus) {
+        return copyRegistration(newStatus, drained);
+    }
+
+    public BrokerRegistration withDrained(boolean isDrained) {
+        return copyRegistration(status, isDrained);
+    }
+
+    private BrokerRegistration copyRegistration(Status newStatus, boolean isDrained) {
         return new BrokerRegistration(
                 brokerId,
                 brokerEpoch,
@@ -41,6 +51,7 @@ public record BrokerRegistration(
                 replicationAddress,
                 rack,
                 shardCount,
-                newStatus);
+                newStatus,
+                isDrained);
     }
 }

@@ -66,6 +66,7 @@ final class ImageBuilder {
             case MetadataRecord.ProducerIdsAllocated allocated -> nextProducerId = allocated.nextProducerId();
             case MetadataRecord.BrokerChanged(BrokerRegistration broker) ->
                 brokers = brokers.plus(broker.brokerId(), broker);
+            case MetadataRecord.BrokerUnregistered(int brokerId) -> brokers = brokers.minus(brokerId);
             case MetadataRecord.TopicChanged changed ->
                 changeTopic(changed.topicId(), changed.name(), changed.config());
             case MetadataRecord.PartitionsAdded added -> addPartitions(getTopic(added.topicId()), added.states());

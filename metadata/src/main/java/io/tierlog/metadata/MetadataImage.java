@@ -63,6 +63,11 @@ public record MetadataImage(
         return broker != null && broker.status() == BrokerRegistration.Status.ACTIVE;
     }
 
+    /** Returns the brokers that may get new replicas: all that are not drained, in id order. */
+    public List<BrokerRegistration> listAssignableBrokers() {
+        return brokers.values().stream().filter(broker -> !broker.drained()).toList();
+    }
+
     /** Visits every partition, in the order of the ids. */
     public void forEachPartition(BiConsumer<PartitionId, Partition> visitor) {
         for (Topic topic : topics.values()) {

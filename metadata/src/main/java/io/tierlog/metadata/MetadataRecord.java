@@ -22,6 +22,9 @@ public sealed interface MetadataRecord {
     /** A new registration, or a new status of the current one. */
     record BrokerChanged(BrokerRegistration broker) implements MetadataRecord {}
 
+    /** Removes the registration of a broker that has no replica. */
+    record BrokerUnregistered(int brokerId) implements MetadataRecord {}
+
     /** Creates a topic or replaces its settings. A new topic gets its partitions in the same entry. */
     record TopicChanged(UUID topicId, String name, TopicConfig config) implements MetadataRecord {}
 

@@ -289,10 +289,10 @@ public final class MetadataClient implements ControllerClient {
             ControllerLink link, MetadataImage image, @Nullable BrokerRegistration registration) {
         if (brokerEpoch != NO_BROKER_EPOCH) {
             stopBroker(
-                    "Another process has registered as broker node.id=%d (at %s) and supersedes this one; give each broker its own node.id"
-                            .formatted(
-                                    config.brokerId(),
-                                    registration == null ? "an unknown address" : registration.clientAddress()));
+                    registration == null
+                            ? "An operator has unregistered broker node.id=" + config.brokerId()
+                            : "Another process has registered as broker node.id=%d (at %s) and supersedes this one; give each broker its own node.id"
+                                    .formatted(config.brokerId(), registration.clientAddress()));
             return;
         }
         Long previousBrokerEpoch = registration == null ? NO_BROKER_EPOCH : registration.brokerEpoch();

@@ -1,5 +1,6 @@
 package io.tierlog.cli.operator;
 
+import io.tierlog.cli.placement.RebalanceCommand;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.Polling;
@@ -12,7 +13,10 @@ import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "partition", description = "Repair single partitions.", subcommands = PartitionCommand.Recover.class)
+@Command(
+        name = "partition",
+        description = "Rebalance partitions, or repair a single one.",
+        subcommands = {RebalanceCommand.class, PartitionCommand.Recover.class})
 public final class PartitionCommand {
     private PartitionCommand() {}
 

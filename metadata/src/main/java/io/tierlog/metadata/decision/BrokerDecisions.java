@@ -42,9 +42,10 @@ final class BrokerDecisions {
         if (previous != null && previous.startId().equals(start.startId())) {
             return previous.brokerEpoch();
         }
-        long brokerEpoch =
-                Math.max(previous == null ? 0 : previous.brokerEpoch(), (long) image.generation() << EPOCH_COUNTER_BITS)
-                        + 1;
+        // The log index exceeds every epoch that an unregistered broker with the same id had in this generation.
+        long firstEpoch = ((long) image.generation() << EPOCH_COUNTER_BITS)
+                + (previous == null ? Math.max(0, image.position().index() + 1) : 0);
+        long brokerEpoch = Math.max(previous == null ? 0 : previous.brokerEpoch(), firstEpoch) + 1;
         entry.addRecord(new MetadataRecord.BrokerChanged(new BrokerRegistration(
                 brokerId,
                 brokerEpoch,
@@ -54,7 +55,8 @@ final class BrokerDecisions {
                 start.replicationAddress(),
                 start.rack(),
                 start.shardCount(),
-                Status.ACTIVE)));
+                Status.ACTIVE,
+                previous != null && previous.drained())));
 
         boolean hasLostAllReplicas = start.allReplicasDamaged()
                 || previous == null
@@ -82,6 +84,36 @@ final class BrokerDecisions {
                 change.removeBroker(brokerId, entry.getInputs().hasRecentHeartbeat());
             }
         });
+    }
+
+    void setDrained(int brokerId, boolean drained) {
+        BrokerRegistration broker = entry.requireBroker(brokerId);
+        if (broker.drained() != drained) {
+            entry.addRecord(new MetadataRecord.BrokerChanged(broker.withDrained(drained)));
+        }
+    }
+
+    void unregisterBroker(int brokerId) {
+        BrokerRegistration broker = entry.getImage().getBroker(brokerId);
+        if (broker == null) {
+            return;
+        }
+        long replicaCount = entry.getImage().topics().values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(partition -> partition.state().replicas().contains(brokerId))
+                .count();
+        if (replicaCount > 0) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST,
+                    "Broker %d still has %d replicas; move them with 'tierlog broker drain' or 'tierlog broker replace'"
+                            .formatted(brokerId, replicaCount));
+        }
+        if (broker.status() != Status.FENCED) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST,
+                    "Broker %d has status=%s; stop its process first".formatted(brokerId, broker.status()));
+        }
+        entry.addRecord(new MetadataRecord.BrokerUnregistered(brokerId));
     }
 
     /** Applies {@code update} to every partition with a replica on the broker, and elects where that is needed. */

@@ -136,6 +136,8 @@ public final class EntryBuilder {
             case ControllerRequest.AlterPartition alter -> replicaSets.alterPartition(alter);
             case ControllerRequest.ReassignPartition reassign ->
                 replicaSets.reassignPartition(reassign.partitionId(), reassign.targetReplicas());
+            case ControllerRequest.SetBrokerDrained drain -> brokers.setDrained(drain.brokerId(), drain.drained());
+            case ControllerRequest.UnregisterBroker removal -> brokers.unregisterBroker(removal.brokerId());
             case ControllerRequest.WithdrawReplica withdrawal -> elections.withdrawReplica(withdrawal);
             case ControllerRequest.ResignLeadership resign ->
                 elections.resignLeadership(resign.partitionId(), resign.leaderEpoch());

@@ -86,12 +86,17 @@ final class PendingEntry {
         return partition;
     }
 
-    BrokerRegistration requireBrokerEpoch(int brokerId, long brokerEpoch) {
+    BrokerRegistration requireBroker(int brokerId) {
         BrokerRegistration broker = image.getBroker(brokerId);
         if (broker == null) {
             throw new RequestException(
                     Errors.BROKER_ID_NOT_REGISTERED, "Broker %d is not registered".formatted(brokerId));
         }
+        return broker;
+    }
+
+    BrokerRegistration requireBrokerEpoch(int brokerId, long brokerEpoch) {
+        BrokerRegistration broker = requireBroker(brokerId);
         if (broker.brokerEpoch() != brokerEpoch) {
             throw new RequestException(
                     Errors.STALE_BROKER_EPOCH,
@@ -112,8 +117,8 @@ final class PendingEntry {
         return brokerIds.stream().filter(image::isBrokerActive).toList();
     }
 
-    /** Requires a non-empty list of distinct, registered brokers. */
-    void validateReplicas(List<Integer> replicas) {
+    /** Requires a non-empty list of distinct, registered brokers, of which only {@code currentReplicas} may be drained. */
+    void validateReplicas(List<Integer> replicas, List<Integer> currentReplicas) {
         if (replicas.isEmpty()) {
             throw new RequestException(Errors.INVALID_REPLICA_ASSIGNMENT, "The replica assignment is empty");
         }
@@ -123,6 +128,12 @@ final class PendingEntry {
                 throw new RequestException(
                         Errors.INVALID_REPLICA_ASSIGNMENT,
                         "The replica assignment includes broker %s, which is not registered".formatted(brokerId));
+            }
+            if (requireBroker(brokerId).drained() && !currentReplicas.contains(brokerId)) {
+                throw new RequestException(
+                        Errors.INVALID_REPLICA_ASSIGNMENT,
+                        "The replica assignment includes broker %d, which is drained; see 'tierlog broker undrain'"
+                                .formatted(brokerId));
             }
             if (!brokerIds.add(brokerId)) {
                 throw new RequestException(

@@ -77,7 +77,7 @@ final class ReplicaPlacer {
         return IntStream.of(clusterLoad.replicaCounts).sum();
     }
 
-    /** Requires an active broker and {@code replicationFactor} registered ones. */
+    /** Requires an active broker and {@code replicationFactor} registered ones, not counting drained ones. */
     List<List<Integer>> placeReplicas(int partitionCount, int replicationFactor) {
         // All leaders come first, so that the choice of followers sees their load.
         int[] leaders = new int[partitionCount];
@@ -121,7 +121,7 @@ final class ReplicaPlacer {
         int bestIndex = -1;
         int[] bestCosts = {};
         for (int index = 0; index < ring.size(); index++) {
-            if (excludedIndexes.contains(index)) {
+            if (excludedIndexes.contains(index) || ring.get(index).drained()) {
                 continue;
             }
             int[] costs = computeCosts.apply(index);

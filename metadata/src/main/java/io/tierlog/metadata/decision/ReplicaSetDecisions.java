@@ -98,8 +98,8 @@ final class ReplicaSetDecisions {
      * adding and removing: it may hold committed records, and leaves on completion and on cancellation.
      */
     private void startReassignment(PartitionChange change, List<Integer> targetReplicas) {
-        entry.validateReplicas(targetReplicas);
         PartitionState state = change.getState();
+        entry.validateReplicas(targetReplicas, state.replicas());
         List<Integer> originalReplicas = removeIds(state.replicas(), state.addingReplicas());
         List<Integer> removingReplicas = removeIds(state.replicas(), targetReplicas);
         List<Integer> replicas = concatenateLists(targetReplicas, removingReplicas);

@@ -75,7 +75,8 @@ public final class Restoration {
                 broker.replicationAddress(),
                 broker.rack(),
                 broker.shardCount(),
-                BrokerRegistration.Status.FENCED);
+                BrokerRegistration.Status.FENCED,
+                broker.drained());
     }
 
     private static Topic restoreTopic(Topic topic, int generation) {

@@ -4,6 +4,7 @@ import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
@@ -159,13 +160,14 @@ final class TopicDecisions {
 
     private void validateReplicationFactor(int replicationFactor) {
         MetadataImage image = entry.getImage();
-        if (replicationFactor < 1 || replicationFactor > image.brokers().size()) {
+        List<BrokerRegistration> assignableBrokers = image.listAssignableBrokers();
+        if (replicationFactor < 1 || replicationFactor > assignableBrokers.size()) {
             throw new RequestException(
                     Errors.INVALID_REPLICATION_FACTOR,
-                    "The replication factor %d must be between 1 and the number of registered brokers, %d"
-                            .formatted(replicationFactor, image.brokers().size()));
+                    "The replication factor %d must be between 1 and the number of registered brokers that are not drained, %d"
+                            .formatted(replicationFactor, assignableBrokers.size()));
         }
-        if (image.brokers().keySet().stream().noneMatch(image::isBrokerActive)) {
+        if (assignableBrokers.stream().map(BrokerRegistration::brokerId).noneMatch(image::isBrokerActive)) {
             throw new RequestException(
                     Errors.INVALID_REPLICATION_FACTOR,
                     "Cannot place %d replicas: no broker is active".formatted(replicationFactor));
@@ -179,7 +181,7 @@ final class TopicDecisions {
                     "%d partitions are added, but %d assignments are given".formatted(addedCount, assignments.size()));
         }
         for (List<Integer> replicas : assignments) {
-            entry.validateReplicas(replicas);
+            entry.validateReplicas(replicas, List.of());
             if (replicas.size() != replicationFactor) {
                 throw new RequestException(
                         Errors.INVALID_REPLICA_ASSIGNMENT,

@@ -128,6 +128,12 @@ public sealed interface ControllerRequest<R> {
      */
     record RecoverPartition(PartitionId partitionId) implements ControllerRequest<OffsetRange> {}
 
+    /** Excludes a broker from new assignments, or includes it again. It moves no replica. */
+    record SetBrokerDrained(int brokerId, boolean drained) implements ControllerRequest<Done> {}
+
+    /** Removes a broker's registration. Idempotent; rejected unless the broker is fenced and has no replica. */
+    record UnregisterBroker(int brokerId) implements ControllerRequest<Done> {}
+
     /** Allows object deletion, which is off after a restore. */
     record EnableDeletion() implements ControllerRequest<Done> {}
 

@@ -78,7 +78,8 @@ public final class OperatorClient {
                 try {
                     connect(selector, address);
                     // A frozen broker still accepts connections. Only a request that changes nothing may be repeated.
-                    if (request instanceof OperatorRequest.DescribeCluster) {
+                    if (request instanceof OperatorRequest.DescribeCluster
+                            || request instanceof OperatorRequest.DescribePlacement) {
                         return exchangeMessages(selector, request);
                     }
                 } catch (IOException e) {

@@ -74,7 +74,16 @@ public final class OperatorHandler {
             case OperatorRequest.PreviewRetention preview ->
                 new InspectionOperations(services).previewRetention(preview);
             case OperatorRequest.EnableDeletion _ ->
-                services.callConfirmedController(new ControllerRequest.EnableDeletion())
+                services.callConfirmedController(new ControllerRequest.EnableDeletion()).thenApply(_ -> true);
+            case OperatorRequest.DescribePlacement _ ->
+                services.confirmImage()
+                        .thenCompose(image ->
+                                services.getBroker().worker().submit(() -> PlacementDescription.describeImage(image)));
+            case OperatorRequest.SetBrokerDrained(int brokerId, boolean drained) ->
+                services.callConfirmedController(new ControllerRequest.SetBrokerDrained(brokerId, drained))
+                        .thenApply(_ -> true);
+            case OperatorRequest.UnregisterBroker(int brokerId) ->
+                services.callConfirmedController(new ControllerRequest.UnregisterBroker(brokerId))
                         .thenApply(_ -> true);
             case OperatorRequest.RecoverPartition recover -> recoverPartition(recover);
         };

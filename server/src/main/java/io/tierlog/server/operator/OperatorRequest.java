@@ -49,6 +49,15 @@ public sealed interface OperatorRequest<R> {
     record PreviewRetention(String topic, Map<String, String> settings, List<String> deletedSettings)
             implements OperatorRequest<RetentionPreviews> {}
 
+    /** Describes the assignments and the recent uploads, as the active controller has committed them. */
+    record DescribePlacement() implements OperatorRequest<PlacementDescription> {}
+
+    /** Excludes a broker from new assignments, or includes it again. Any broker answers it with true. */
+    record SetBrokerDrained(int brokerId, boolean drained) implements OperatorRequest<Boolean> {}
+
+    /** Removes the registration of a stopped broker without replicas. Any broker answers it with true. */
+    record UnregisterBroker(int brokerId) implements OperatorRequest<Boolean> {}
+
     /** Allows object deletion, which is off after a restore. Any broker answers it with true. */
     record EnableDeletion() implements OperatorRequest<Boolean> {}
 

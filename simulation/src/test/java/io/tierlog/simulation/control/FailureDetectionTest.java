@@ -29,13 +29,14 @@ class FailureDetectionTest {
     @Test
     void fencesSilentBrokerAndActivatesItAgainInSameEpoch() {
         ControlPlane.TestBroker broker = cluster.brokers.get(1);
+        long initialEpoch = broker.brokerEpoch;
         broker.node.pause();
         assertThat(cluster.measureUntil(() -> getState(cluster).leaderId() != 1))
                 .isBetween(Duration.ofMillis(750), Duration.ofMillis(1150));
         simulation.runFor(Duration.ofSeconds(30));
         broker.node.resume();
         cluster.waitUntilBrokersAreActive();
-        assertThat(broker.brokerEpoch).isEqualTo(1);
+        assertThat(broker.brokerEpoch).isEqualTo(initialEpoch);
     }
 
     @Test
@@ -105,13 +106,14 @@ class FailureDetectionTest {
     @Test
     void stopsOnlyTheSupersededProcessOfDuplicateBrokerId() {
         SimulatedNode first = cluster.brokers.get(1).node;
+        long initialEpoch = cluster.brokers.get(1).brokerEpoch;
         first.allowFatalErrors(_ -> true);
         cluster.brokers.put(1, cluster.startBroker(1, simulation.createNode("duplicate")));
         simulation.runFor(Duration.ofSeconds(20));
         assertThat(first.getFatalErrors())
                 .singleElement()
                 .satisfies(error -> assertThat(error).hasMessageContaining("supersedes"));
-        assertThat(cluster.getImage().getBroker(1).brokerEpoch()).isEqualTo(2);
+        assertThat(cluster.getImage().getBroker(1).brokerEpoch()).isEqualTo(initialEpoch + 1);
         assertThat(cluster.getImage().isBrokerActive(1)).isTrue();
     }
 

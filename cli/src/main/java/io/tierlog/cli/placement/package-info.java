@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.cli.placement;
+
+import org.jspecify.annotations.NullMarked;
