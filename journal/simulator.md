@@ -30,6 +30,7 @@ A seed simulates 6 to 14 s of faults and then the recovery, in about 0.2 CPU-sec
 | The longest log won an election with a damaged, uncommitted tail that no replica could repair, so no follower could catch up | 710 | That leader withdraws, and does not report in the next election |
 | A restarted broker's clock counted twice in the median. One wrong clock then moved the cluster time by a year, and retention deleted everything | 228 | One clock per broker id |
 | A shortened spare WAL file was reused, and reported as damage only by a later start | 2,556 | Replace it before its use |
+| A broker with delayed metadata was reassigned away and back in one leader epoch. It rejoined the ISR with its old log, was elected, and then applied the removal and deleted the log | 1,173, after more than 25,000 had passed with other timing | Removing a replica starts a leader epoch |
 
 The third is a flaw of the design, which had said that the first batch of an epoch always starts a segment, and concluded that
 all replicas have the same boundaries. That holds only for epochs that survive. The spin model did not show it.

@@ -8,7 +8,7 @@ import java.util.List;
  * @param replicas all assigned brokers, the preferred leader first; during a reassignment, old and new ones
  * @param eligibleReplicas replicas outside the ISR that hold every committed record
  * @param restartedReplicas the eligible replicas that have restarted since they were in the ISR
- * @param leaderEpoch increases with every election, also when the partition loses its leader
+ * @param leaderEpoch increases with every election, also when the partition loses its leader or a replica
  * @param partitionEpoch increases with every change of this record
  * @param minIsrSize the minimum ISR size in force; the leader proposes a changed topic setting
  * @param readOnly every copy of the tail is lost, and {@code leaderId} serves only the remote history; it writes no

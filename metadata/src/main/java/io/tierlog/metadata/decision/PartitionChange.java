@@ -145,8 +145,15 @@ final class PartitionChange {
         fullyUploaded = isFullyUploaded;
     }
 
-    /** Sets the assignment. A broker that leaves it leaves the ISR, the eligible set and the leadership too. */
+    /**
+     * Sets the assignment. A broker that leaves it leaves the ISR, the eligible set and the leadership too. It deletes its
+     * log whenever it learns of that, possibly after it has been assigned again. So a removal starts a leader epoch, and a
+     * subscription or log report of that epoch proves that the deletion is past.
+     */
     void setReplicas(List<Integer> newReplicas, List<Integer> newAddingReplicas, List<Integer> newRemovingReplicas) {
+        if (!newReplicas.containsAll(replicas)) {
+            setLeader(leaderId, readOnly);
+        }
         replicas = List.copyOf(newReplicas);
         addingReplicas = newAddingReplicas;
         removingReplicas = newRemovingReplicas;
