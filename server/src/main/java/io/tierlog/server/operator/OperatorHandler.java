@@ -74,7 +74,8 @@ public final class OperatorHandler {
             case OperatorRequest.PreviewRetention preview ->
                 new InspectionOperations(services).previewRetention(preview);
             case OperatorRequest.EnableDeletion _ ->
-                services.callConfirmedController(new ControllerRequest.EnableDeletion()).thenApply(_ -> true);
+                services.callConfirmedController(new ControllerRequest.EnableDeletion())
+                        .thenApply(_ -> true);
             case OperatorRequest.DescribePlacement _ ->
                 services.confirmImage()
                         .thenCompose(image ->

@@ -25,7 +25,8 @@ class SimulatedReassignmentTest extends SimulatedScenarioFixture {
     }
 
     private void reassignPartition(SimulatedBroker... brokers) {
-        List<Integer> replicas = Stream.of(brokers).map(SimulatedBroker::getBrokerId).toList();
+        List<Integer> replicas =
+                Stream.of(brokers).map(SimulatedBroker::getBrokerId).toList();
         cluster.sendToController(new ControllerRequest.ReassignPartition(partitionId, replicas));
         simulation.runUntil(() -> getState().replicas().equals(replicas));
         simulation.runFor(Duration.ofMillis(20));
