@@ -152,11 +152,8 @@ final class Shard {
         List<Partition> previousPartitions = previousTopic != null && previousTopic.config() == topic.config()
                 ? previousTopic.partitions()
                 : List.of();
-        for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
+        for (int partitionIndex : topic.listChangedIndexes(previousPartitions)) {
             Partition partition = topic.partitions().get(partitionIndex);
-            if (partitionIndex < previousPartitions.size() && previousPartitions.get(partitionIndex) == partition) {
-                continue;
-            }
             PartitionId partitionId = new PartitionId(topic.topicId(), partitionIndex);
             if (partitionId.getShardIndex(shardCount) != index) {
                 continue;

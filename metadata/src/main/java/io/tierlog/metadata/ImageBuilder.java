@@ -9,8 +9,8 @@ import io.tierlog.metadata.access.AccessControl;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePVector;
 
 /** Applies the records of one entry. All collections are persistent, so a change copies only its path. */
 final class ImageBuilder {
@@ -117,7 +117,9 @@ final class ImageBuilder {
         List<Partition> partitions = states.stream()
                 .map(state -> new Partition(state, RemoteLog.EMPTY))
                 .toList();
-        setPartitions(topic, TreePVector.from(topic.partitions()).plusAll(partitions));
+        setPartitions(
+                topic,
+                Stream.concat(topic.partitions().stream(), partitions.stream()).toList());
     }
 
     private void deleteTopic(Topic topic) {
@@ -183,8 +185,7 @@ final class ImageBuilder {
 
     private void setPartition(PartitionId partitionId, Partition partition) {
         Topic topic = getTopic(partitionId.topicId());
-        // TreePVector.from returns its argument if that is a TreePVector already.
-        setPartitions(topic, TreePVector.from(topic.partitions()).with(partitionId.index(), partition));
+        setPartitions(topic, PartitionList.copyOf(topic.partitions()).withPartition(partitionId.index(), partition));
     }
 
     private void setPartitions(Topic topic, List<Partition> partitions) {

@@ -8,6 +8,15 @@ public record Topic(UUID topicId, String name, TopicConfig config, List<Partitio
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
 
+    public Topic {
+        partitions = PartitionList.copyOf(partitions);
+    }
+
+    /** Returns the indexes of the partitions that were replaced or added since {@code previousPartitions}. */
+    public List<Integer> listChangedIndexes(List<Partition> previousPartitions) {
+        return PartitionList.copyOf(partitions).listChangedIndexes(previousPartitions);
+    }
+
     /**
      * Returns whether this is the offsets topic. Every replica keeps all of its records from the log start offset on, and
      * neither retention nor write refusal applies to it.

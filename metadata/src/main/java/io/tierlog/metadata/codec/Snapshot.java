@@ -18,7 +18,6 @@ import java.util.UUID;
 import java.util.function.BiFunction;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
-import org.pcollections.TreePVector;
 
 /** The stored form of a {@link MetadataImage}: plain lists, without the indexes that are derived from them. */
 record Snapshot(
@@ -77,14 +76,7 @@ record Snapshot(
                 position,
                 clusterTimeMs,
                 brokers.stream().collect(TreePMap.toTreePMap(BrokerRegistration::brokerId, broker -> broker)),
-                topics.stream()
-                        .collect(TreePMap.toTreePMap(
-                                Topic::topicId,
-                                topic -> new Topic(
-                                        topic.topicId(),
-                                        topic.name(),
-                                        topic.config(),
-                                        TreePVector.from(topic.partitions())))),
+                topics.stream().collect(TreePMap.toTreePMap(Topic::topicId, topic -> topic)),
                 topics.stream().collect(TreePMap.toTreePMap(Topic::name, Topic::topicId)),
                 nextProducerId,
                 queue,

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePVector;
 
 /** Turns a snapshot from the bucket into the first image of a new generation. */
 public final class Restoration {
@@ -83,7 +82,7 @@ public final class Restoration {
         List<Partition> partitions = topic.partitions().stream()
                 .map(partition -> restorePartition(partition, generation))
                 .toList();
-        return new Topic(topic.topicId(), topic.name(), topic.config(), TreePVector.from(partitions));
+        return new Topic(topic.topicId(), topic.name(), topic.config(), partitions);
     }
 
     private static Partition restorePartition(Partition partition, int generation) {

@@ -6,7 +6,6 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.ImageQueries;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -78,16 +77,10 @@ final class TopicMetadataCache {
 
     @SuppressWarnings("ReferenceEquality")
     private static boolean hasSameStates(Topic first, Topic second) {
-        if (first.partitions().size() != second.partitions().size()) {
-            return false;
-        }
-        Iterator<Partition> secondPartitions = second.partitions().iterator();
-        for (Partition partition : first.partitions()) {
-            if (partition.state() != secondPartitions.next().state()) {
-                return false;
-            }
-        }
-        return true;
+        return first.partitions().size() == second.partitions().size()
+                && second.listChangedIndexes(first.partitions()).stream()
+                        .allMatch(index -> first.partitions().get(index).state()
+                                == second.partitions().get(index).state());
     }
 
     private static byte[] encodeTopic(MetadataImage image, Topic topic, Encoding encoding) {
