@@ -40,11 +40,13 @@ final class LeaderStream implements ConnectionHandler {
     private final ShardReplication shard;
     private final ShardContext context;
     private final Connection connection;
+    private final CatchUpPacer catchUpPacer;
     private final IntObjectHashMap<Subscription> subscriptions = new IntObjectHashMap<>();
     private final Map<PartitionId, PendingSubscription> pendingSubscriptions = new HashMap<>();
     private final Map<Integer, PartitionId> pendingPartitionsByHandle = new HashMap<>();
     private final ArrayDeque<Subscription> entryQueue = new ArrayDeque<>();
     private final ArrayDeque<Subscription> diskQueue = new ArrayDeque<>();
+    private final ArrayDeque<Subscription> urgentDiskQueue = new ArrayDeque<>();
     private final ArrayDeque<Subscription> highWatermarkQueue = new ArrayDeque<>();
     private final Set<PartitionLeader> probingLeaders = new LinkedHashSet<>();
     private @Nullable ByteBuf frame;
@@ -63,16 +65,22 @@ final class LeaderStream implements ConnectionHandler {
     private int ticksSinceSend;
     private boolean probeRequested;
     private boolean highWatermarkTimerSet;
+    private boolean catchUpTimerSet;
     private boolean closed;
 
     LeaderStream(ShardReplication shard, Connection connection) {
         this.shard = shard;
         this.context = shard.getContext();
         this.connection = connection;
+        this.catchUpPacer = new CatchUpPacer(context.environment().clock().getMonotonicNanos());
     }
 
     long getBrokerEpoch() {
         return brokerEpoch;
+    }
+
+    CatchUpPacer getCatchUpPacer() {
+        return catchUpPacer;
     }
 
     long getAnsweredProbe() {
@@ -152,7 +160,7 @@ final class LeaderStream implements ConnectionHandler {
     }
 
     void queueDiskRead(Subscription subscription) {
-        diskQueue.add(subscription);
+        (subscription.isNeededForCommits() ? urgentDiskQueue : diskQueue).add(subscription);
     }
 
     void queueHighWatermark(Subscription subscription) {
@@ -241,15 +249,33 @@ final class LeaderStream implements ConnectionHandler {
 
     private void startDiskReads() {
         // Catch-up leaves most of the window to the live partitions, whose batches queue behind it in the socket.
-        while (diskReadCount < MAX_DISK_READS
-                && creditBytes > PullProtocol.WINDOW_BYTES * 3L / 4
-                && !diskQueue.isEmpty()) {
+        while (diskReadCount < MAX_DISK_READS && creditBytes > PullProtocol.WINDOW_BYTES * 3L / 4) {
+            boolean urgent = !urgentDiskQueue.isEmpty();
+            if (!urgent && (diskQueue.isEmpty() || !reserveCatchUpRead())) {
+                return;
+            }
             diskReadCount++;
-            diskQueue.removeFirst().readFromDisk(() -> {
+            (urgent ? urgentDiskQueue : diskQueue).removeFirst().readFromDisk(sizeBytes -> {
                 diskReadCount--;
+                if (!urgent) {
+                    catchUpPacer.refundBytes(context.maxRangeBytes() - sizeBytes);
+                }
                 shard.requestFlush();
             });
         }
+    }
+
+    private boolean reserveCatchUpRead() {
+        long waitNanos = catchUpPacer.reserveRead(
+                context.maxRangeBytes(), context.environment().clock().getMonotonicNanos());
+        if (waitNanos > 0 && !catchUpTimerSet) {
+            catchUpTimerSet = true;
+            context.loop().schedule(waitNanos, () -> {
+                catchUpTimerSet = false;
+                shard.requestFlush();
+            });
+        }
+        return waitNanos == 0;
     }
 
     private void handleMessage(ByteBuf received) throws CorruptDataException {
@@ -313,7 +339,7 @@ final class LeaderStream implements ConnectionHandler {
             probingLeaders.removeIf(leader -> !leader.awaitsProbeAbove(answeredProbe));
             leaders.forEach(PartitionLeader::completeConfirmations);
         }
-        if (!entryQueue.isEmpty() || !diskQueue.isEmpty()) {
+        if (!entryQueue.isEmpty() || !diskQueue.isEmpty() || !urgentDiskQueue.isEmpty()) {
             shard.requestFlush();
         }
     }

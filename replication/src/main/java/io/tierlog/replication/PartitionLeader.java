@@ -114,6 +114,11 @@ public final class PartitionLeader {
         return replica.getTopic().isInternal() ? log.getStartOffset() : replica.getRemoteEndOffset();
     }
 
+    /** Returns whether commits wait for {@code follower}, or could resume through it. */
+    boolean needsFollower(FollowerProgress follower) {
+        return isr.isMember(follower) || !isr.hasMinimumSize();
+    }
+
     boolean isStopped() {
         return stopped;
     }

@@ -10,6 +10,7 @@ import io.tierlog.storage.TailRange;
 import io.tierlog.storage.batch.RecordBatches;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 
 /**
  * The leader's end of one follower's subscription to one partition: a cursor in the leader's log. Owned by the shard's
@@ -31,6 +32,10 @@ final class Subscription {
     private boolean entriesQueued;
 
     private boolean highWatermarkQueued;
+    /** The end of the range from the disk whose sync is being timed, or -1. */
+    private long timedOffset = -1;
+
+    private long timedSentNanos;
     private boolean resetting;
     private boolean ended;
 
@@ -94,6 +99,11 @@ final class Subscription {
                     "The follower of partition=%s reports %s, beyond what was sent (epoch=%d, endOffset=%d)"
                             .formatted(log.getPartitionId(), position, sentEpoch, sentOffset));
         }
+        if (timedOffset >= 0 && position.endOffset() >= timedOffset) {
+            timedOffset = -1;
+            stream.getCatchUpPacer()
+                    .recordSync(timedSentNanos, context.environment().clock().getMonotonicNanos());
+        }
         leader.onProgress(follower, position);
     }
 
@@ -153,12 +163,16 @@ final class Subscription {
         requeueEntries();
     }
 
-    /** Sends the next batches from the disk, and then runs {@code onDone}. */
-    void readFromDisk(Runnable onDone) {
+    boolean isNeededForCommits() {
+        return leader.needsFollower(follower);
+    }
+
+    /** Sends the next batches from the disk, and then passes their size to {@code onDone}. */
+    void readFromDisk(IntConsumer onDone) {
         LocalSegment segment = ended ? null : log.findSegment(sentOffset);
         if (segment == null || sentOffset < leader.getResetOffset()) {
             resetFollower();
-            context.loop().execute(onDone);
+            context.loop().execute(() -> onDone.accept(0));
             return;
         }
         boolean startsSegment = segment.getStartOffset() == sentOffset;
@@ -172,10 +186,12 @@ final class Subscription {
                                         .writeInt(batches.readableBytes())
                                         .writeBytes(batches, batches.readerIndex(), batches.readableBytes());
                                 advanceCursor(findEndOffset(batches));
+                                startSyncTiming();
                                 requeueEntries();
                             }
+                            int sizeBytes = batches.readableBytes();
                             batches.release();
-                            onDone.run();
+                            onDone.accept(sizeBytes);
                         },
                         failure -> {
                             // The segment was evicted, or is damaged and awaits its repair.
@@ -183,8 +199,15 @@ final class Subscription {
                                 leader.onDamageBlocksFollower(follower, sentOffset);
                             }
                             context.loop().schedule(READ_RETRY_INTERVAL, this::requeueEntries);
-                            onDone.run();
+                            onDone.accept(0);
                         });
+    }
+
+    private void startSyncTiming() {
+        if (timedOffset < 0) {
+            timedOffset = sentOffset;
+            timedSentNanos = context.environment().clock().getMonotonicNanos();
+        }
     }
 
     private void writeMarkers() {
