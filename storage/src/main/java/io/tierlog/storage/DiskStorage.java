@@ -1,5 +1,8 @@
 package io.tierlog.storage;
 
+import io.tierlog.common.format.NewerVersionException;
+import java.util.function.Supplier;
+
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
@@ -61,14 +64,15 @@ public final class DiskStorage implements LocalStorage {
         List<ShardContext> contexts = IntStream.range(0, config.shardCount())
                 .mapToObj(index -> ShardContext.create(environment, config, segmentIo, shardLoops.get(index), index))
                 .toList();
-        DiskStorage storage;
-        try {
+        long startNanos = environment.clock().getMonotonicNanos();
+ DiskStorage storage; try {
             storage = recoverDirectory(directory, config, contexts);
         } catch (UncheckedIOException e) {
             // Replay treats a checked exception as damage, so failed writes and syncs pass through it unchecked.
-            throw new IOException(e.getMessage(), e.getCause());
+            throw e.getCause() instanceof NewerVersionException newer ? newer : new IOException(e.getMessage(), e.getCause());
         }
-        storage.stores.forEach(ShardLogStore::start);
+        LOGGER.info("Recovered the local logs: logBytes={}, durationMs={}", storage.getLogBytes(), (environment.clock().getMonotonicNanos() - startNanos) / 1_000_000);
+storage.stores.forEach(ShardLogStore::start);
         Metrics metrics = environment.metrics();
         metrics.registerGauge("storage_log_bytes", "Bytes of batches in all local logs", storage::getLogBytes);
         metrics.registerGauge(
@@ -136,20 +140,27 @@ public final class DiskStorage implements LocalStorage {
     }
 
     private static List<ShardRecovery.Result> recoverShards(
-            DataDirectory directory, DirectoryMetadata metadata, List<ShardContext> contexts) throws IOException {
-        List<ShardRecovery.Result> results = new ArrayList<>();
+            DataDirectory directory, DirectoryMetadata metadata, List<ShardContext> contexts) {
+        List<Supplier<ShardRecovery.Result>> tasks = new ArrayList<>();
         for (int shardIndex = 0; shardIndex < metadata.shardCount(); shardIndex++) {
             // A shard of an old layout is never started, so it may borrow any context.
             ShardContext context = contexts.get(shardIndex % contexts.size());
             ShardPaths paths = directory.getShardPaths(metadata, shardIndex);
-            ShardRecovery.Result result =
-                    ShardRecovery.recoverShard(context.withConfig(metadata.applyLayout(context.config())), paths);
+            tasks.add(() -> recoverShard(context.withConfig(metadata.applyLayout(context.config())), paths));
+        }
+        return contexts.getFirst().environment().threads().runAll(tasks);
+    }
+
+    private static ShardRecovery.Result recoverShard(ShardContext context, ShardPaths paths) {
+        try {
+            ShardRecovery.Result result = ShardRecovery.recoverShard(context, paths);
             if (result.damage() != null) {
                 LOGGER.error("Synced writes may be missing, because in {} {}", paths.walDirectory(), result.damage());
             }
-            results.add(result);
+            return result;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
         }
-        return results;
     }
 
     private static boolean hasDamage(List<ShardRecovery.Result> results) {

@@ -1,5 +1,8 @@
 package io.tierlog.common.io;
 
+import java.util.List;
+import java.util.function.Supplier;
+
 /** Creates the threads of one node. They end when the node stops. */
 public interface Threads {
     /** The operating system's scheduling priority of a worker's threads. */
@@ -15,6 +18,14 @@ public interface Threads {
     EventLoop createEventLoop(String name);
 
     Worker createWorker(String name, int threadCount, Priority priority);
+
+    /**
+     * Runs independent blocking {@code tasks}, concurrently if possible, and returns their results when all have ended. Only
+     * for start-up: no event loop or worker may wait.
+     */
+    default <T> List<T> runAll(List<Supplier<T>> tasks) {
+        return tasks.stream().map(Supplier::get).toList();
+    }
 
     int getProcessorCount();
 }

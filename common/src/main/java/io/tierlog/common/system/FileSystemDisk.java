@@ -114,10 +114,7 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public ByteBuffer allocateAlignedBuffer(int sizeBytes) {
-        int blockCount = Math.ceilDiv(sizeBytes, BLOCK_SIZE) + 1;
-        return NativeBuffers.allocateBuffer(Math.multiplyExact(blockCount, BLOCK_SIZE))
-                .alignedSlice(BLOCK_SIZE)
-                .slice(0, sizeBytes);
+        return NativeBuffers.allocateAlignedBuffer(sizeBytes);
     }
 
     private boolean hasCompatibleBlockSize(Path path) throws IOException {

@@ -1,5 +1,7 @@
 package io.tierlog.common.system;
 
+import io.tierlog.common.io.Disk;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -18,10 +20,41 @@ final class NativeBuffers {
             "calloc", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
 
+    private static final MethodHandle MADVISE = linkFunction(
+            "madvise",
+            FunctionDescriptor.of(
+                    ValueLayout.JAVA_INT, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
+
+    private static final int MADV_HUGEPAGE = 14;
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
+
     private NativeBuffers() {}
 
-    /** Returns a buffer that the garbage collector frees. */
-    static ByteBuffer allocateBuffer(int sizeBytes) {
+    /**
+     * Returns a buffer that is aligned to {@link Disk#BLOCK_SIZE}, and that the garbage collector frees. A large one gets
+     * huge pages if the system has them: a direct transfer then needs one scatter-gather entry per 2 MiB instead of one per
+     * 4 KiB. See journal/disk-bandwidth.md.
+     */
+    static ByteBuffer allocateAlignedBuffer(int sizeBytes) {
+        int alignmentBytes = sizeBytes < HUGE_PAGE_BYTES ? Disk.BLOCK_SIZE : HUGE_PAGE_BYTES;
+        int capacityBytes = Math.multiplyExact(Math.ceilDiv(sizeBytes, alignmentBytes) + 1, alignmentBytes);
+        ByteBuffer buffer = allocateBuffer(capacityBytes).alignedSlice(alignmentBytes).slice(0, sizeBytes);
+        if (alignmentBytes == HUGE_PAGE_BYTES) {
+            requestHugePages(MemorySegment.ofBuffer(buffer));
+        }
+        return buffer;
+    }
+
+    /** A system without transparent huge pages returns an error, and the buffer keeps small pages. */
+    private static void requestHugePages(MemorySegment memory) {
+        try {
+            int _ = (int) MADVISE.invokeExact(memory, memory.byteSize(), MADV_HUGEPAGE);
+        } catch (Throwable error) {
+            throw new LinkageError("Cannot call madvise", error);
+        }
+    }
+
+    private static ByteBuffer allocateBuffer(int sizeBytes) {
         MemorySegment address;
         try {
             address = (MemorySegment) CALLOC.invokeExact((long) sizeBytes, 1L);

@@ -1,5 +1,8 @@
 package io.tierlog.common.system;
 
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
 import io.netty.util.concurrent.Future;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.EventLoop;
@@ -58,6 +61,18 @@ final class SystemThreads implements Threads {
         ThreadPoolWorker worker = new ThreadPoolWorker(name, threadCount, priority, fatalErrorHandler);
         workers.add(worker);
         return worker;
+    }
+
+    @Override
+    public <T> List<T> runAll(List<Supplier<T>> tasks) {
+        try {
+            return ParallelCalls.applyToAll(tasks, Supplier::get);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("Start-up was interrupted", e);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     @Override
