@@ -74,6 +74,10 @@ class ConsumerGroupTest {
                 Conditions.waitUntil(
                         "the records are committed",
                         () -> history.acknowledgedOffsets.getOrDefault(partition, 0L) == 2);
+                assertThat(history.acknowledgedOffsets)
+                        .allSatisfy((committed, offset) -> assertThat(offset)
+                                .as("offset of %s", committed)
+                                .isEqualTo(committed.equals(partition) ? 2 : 0));
                 Conditions.waitUntil(
                         "the group is stable", () -> describeGroup(name).groupState() == GroupState.STABLE);
                 assertThat(describeGroup(name).members().stream()

@@ -51,12 +51,8 @@ class DiskPressureScenariosTest extends ScenarioFixture {
     void scenario29DiskFull() throws Exception {
         long remoteEndOffset = history.getEndOffset(PARTITION);
         view.killNodes(NodeName.STORE);
-        // These writers ignore throttling, so only the refusal protects the disks.
         Set<Errors> errors = ConcurrentHashMap.newKeySet();
-        List<BackgroundTask> writers = partitions.stream()
-                .map(partition -> traffic.startTask(
-                        () -> errors.add(traffic.sendBatch(view.findLeader(partition), partition, 100))))
-                .toList();
+        List<BackgroundTask> writers = startUnthrottledWriters(100, errors);
         waitForRefusal();
         for (BackgroundTask writer : writers) {
             writer.waitForSteps(20);
@@ -92,14 +88,22 @@ class DiskPressureScenariosTest extends ScenarioFixture {
                                 && (double) metric.getValue().metricValue() > 0));
         producer.waitForSteps(10);
 
+        // Throttling alone holds a cooperative producer at the upload rate, so a refusal needs others.
+        Set<Errors> errors = ConcurrentHashMap.newKeySet();
+        List<BackgroundTask> writers = startUnthrottledWriters(400, errors);
+        waitUntil("a write is refused while uploads run", () -> errors.contains(Errors.KAFKA_STORAGE_ERROR));
+        readUploadBacklog();
+        for (BackgroundTask writer : writers) {
+            writer.stop();
+        }
+        producer.stop();
+        waitForDrainedBacklog();
+
+        producer = startPacedProducer(stockProducer);
         bucket.setRules(FaultRule.injectFault(Fault.RESET));
         waitForRefusal();
-        Map<TopicPartition, Long> localStartOffsets = new HashMap<>();
-        for (TopicPartition partition : partitions) {
-            localStartOffsets.put(partition, view.describePartition(partition).remoteEndOffset());
-            assertThat(localStartOffsets.get(partition)).isLessThan(history.getEndOffset(partition));
-        }
-        traffic.readRecords(localStartOffsets);
+        readUploadBacklog()
+                .forEach((partition, offset) -> assertThat(offset).isLessThan(history.getEndOffset(partition)));
 
         bucket.clearRules();
         producer.waitForSteps(10);
@@ -108,6 +112,25 @@ class DiskPressureScenariosTest extends ScenarioFixture {
         consumer.stop();
         diskMonitor.stop();
         verifyHistory();
+    }
+
+    /** Starts writers that ignore throttling, so that only the refusal protects the disks. */
+    private List<BackgroundTask> startUnthrottledWriters(int batchRecordCount, Set<Errors> errors) {
+        return partitions.stream()
+                .map(partition -> traffic.startTask(
+                        () -> errors.add(traffic.sendBatch(view.findLeader(partition), partition, batchRecordCount))))
+                .toList();
+    }
+
+    /** Reads the records that only the brokers hold, and returns their start offsets. */
+    private Map<TopicPartition, Long> readUploadBacklog() throws Exception {
+        Map<TopicPartition, Long> remoteEndOffsets = new HashMap<>();
+        for (TopicPartition partition : partitions) {
+            remoteEndOffsets.put(partition, view.describePartition(partition).remoteEndOffset());
+        }
+        assertThat(partitions).anyMatch(partition -> remoteEndOffsets.get(partition) < history.getEndOffset(partition));
+        traffic.readRecords(remoteEndOffsets);
+        return remoteEndOffsets;
     }
 
     /** Starts to write {@link #RECORDS_PER_SECOND}; it does not make up for the time that it is throttled. */

@@ -140,7 +140,12 @@ final class RecordingClients {
                 positions.keySet().stream().collect(Collectors.toMap(partition -> partition, history::getEndOffset));
         long progressNanos = System.nanoTime();
         while (endOffsets.entrySet().stream().anyMatch(end -> positions.get(end.getKey()) < end.getValue())) {
-            if (pollRecords(consumer, positions) > 0) {
+            Map<TopicPartition, Long> previousPositions = Map.copyOf(positions);
+            pollRecords(consumer, positions);
+            // New records in a finished partition must not hide that another one is stuck.
+            if (previousPositions.entrySet().stream()
+                    .anyMatch(previous -> previous.getValue()
+                            < Math.min(positions.get(previous.getKey()), endOffsets.get(previous.getKey())))) {
                 progressNanos = System.nanoTime();
             } else if (System.nanoTime() - progressNanos > Conditions.TIMEOUT.toNanos()) {
                 throw new AssertionError("positions=%s stay below endOffsets=%s".formatted(positions, endOffsets));
@@ -149,11 +154,9 @@ final class RecordingClients {
         history.assertConsistent();
     }
 
-    /** Polls once, and returns the record count. It checks that no offset is repeated or skipped outside a reported gap,
-     * and advances {@code positions}. */
-    int pollRecords(KafkaConsumer<String, String> consumer, Map<TopicPartition, Long> positions) {
-        var records = consumer.poll(Duration.ofMillis(100));
-        for (ConsumerRecord<String, String> received : records) {
+    /** Polls once, checks that no offset is repeated or skipped outside a reported gap, and advances {@code positions}. */
+    void pollRecords(KafkaConsumer<String, String> consumer, Map<TopicPartition, Long> positions) {
+        for (ConsumerRecord<String, String> received : consumer.poll(Duration.ofMillis(100))) {
             TopicPartition partition = new TopicPartition(received.topic(), received.partition());
             long position = positions.put(partition, received.offset() + 1);
             if (received.offset() != position) {
@@ -161,7 +164,6 @@ final class RecordingClients {
             }
             history.observeRecord(partition, received.offset(), received.value());
         }
-        return records.count();
     }
 
     /** Checks that a successful response continues at {@code offset}, and returns the next offset to fetch. */
