@@ -65,6 +65,12 @@ class ClusterStatusTest {
                 .contains("60 s behind with uploads", "10 min", "cannot use the store: AccessDenied", "credentials");
     }
 
+    @Test
+    void namesWhyAnActiveBrokerDoesNotAnswer() {
+        assertThat(StatusCommand.formatStatus(createStatus(true, Status.ACTIVE, null)))
+                .contains("Broker 1 does not answer at 127.0.0.1:9092: SSL handshake failed");
+    }
+
     private static BrokerDescription describeBroker(long backlogAgeMs, boolean storeFailing) {
         return new BrokerDescription(
                 1,
@@ -108,6 +114,9 @@ class ClusterStatusTest {
                         controllerReachable ? null : "its log is old")),
                 List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status)),
                 List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions))));
-        return ClusterStatus.joinDescriptions(cluster, broker == null ? Map.of() : Map.of(1, broker));
+        return ClusterStatus.joinDescriptions(
+                cluster,
+                broker == null ? Map.of() : Map.of(1, broker),
+                broker == null && status == Status.ACTIVE ? Map.of(1, "SSL handshake failed") : Map.of());
     }
 }

@@ -21,8 +21,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The controller's metadata joined with each broker's local state. This is the document of {@code status --json}. */
@@ -93,16 +93,27 @@ public record ClusterStatus(
     /** Queries the cluster. A broker that does not answer is reported as a problem. */
     public static ClusterStatus fetchStatus(OperatorClient client) throws IOException, InterruptedException {
         ClusterDescription cluster = client.sendRequest(new OperatorRequest.DescribeCluster());
-        Map<Integer, BrokerDescription> descriptions = new HashMap<>();
-        ParallelCalls.applyToAll(cluster.brokers(), broker -> describeBroker(client, broker)).stream()
-                .flatMap(Optional::stream)
-                .forEach(description -> descriptions.put(description.brokerId(), description));
-        return joinDescriptions(cluster, descriptions);
+        Map<Integer, BrokerDescription> descriptions = new ConcurrentHashMap<>();
+        Map<Integer, String> errors = new ConcurrentHashMap<>();
+        // A fenced broker is usually dead or frozen, and a request to it would only wait for its timeout.
+        List<BrokerEntry> liveBrokers = cluster.brokers().stream()
+                .filter(broker -> broker.status() != BrokerRegistration.Status.FENCED)
+                .toList();
+        ParallelCalls.applyToAll(liveBrokers, broker -> {
+            try {
+                descriptions.put(
+                        broker.brokerId(), client.sendRequest(broker.address(), new OperatorRequest.DescribeBroker()));
+            } catch (IOException | RequestException failure) {
+                errors.put(broker.brokerId(), String.valueOf(failure.getMessage()));
+            }
+            return broker;
+        });
+        return joinDescriptions(cluster, descriptions, errors);
     }
 
-    /** Derives the status from {@code descriptions}, which lacks the brokers that did not answer. */
+    /** Derives the status from {@code descriptions}, which lacks the brokers that did not answer; {@code errors} has the known causes. */
     public static ClusterStatus joinDescriptions(
-            ClusterDescription cluster, Map<Integer, BrokerDescription> descriptions) {
+            ClusterDescription cluster, Map<Integer, BrokerDescription> descriptions, Map<Integer, String> errors) {
         List<Broker> brokers = cluster.brokers().stream()
                 .map(entry -> {
                     BrokerDescription description = descriptions.get(entry.brokerId());
@@ -121,7 +132,7 @@ public record ClusterStatus(
         List<Topic> topics = cluster.topics().stream()
                 .map(entry -> joinTopic(entry, replicas))
                 .toList();
-        List<Problem> problems = HealthCheck.findProblems(cluster, brokers, topics);
+        List<Problem> problems = HealthCheck.findProblems(cluster, brokers, errors, topics);
         return new ClusterStatus(
                 cluster.clusterId(),
                 cluster.generation(),
@@ -142,18 +153,6 @@ public record ClusterStatus(
     }
 
     private record ReplicaKey(int brokerId, PartitionId partitionId) {}
-
-    private static Optional<BrokerDescription> describeBroker(OperatorClient client, BrokerEntry broker) {
-        // A fenced broker is usually dead or frozen, and a request to it would only wait for its timeout.
-        if (broker.status() == BrokerRegistration.Status.FENCED) {
-            return Optional.empty();
-        }
-        try {
-            return Optional.of(client.sendRequest(broker.address(), new OperatorRequest.DescribeBroker()));
-        } catch (IOException | RequestException _) {
-            return Optional.empty();
-        }
-    }
 
     private static Topic joinTopic(TopicEntry topic, Map<ReplicaKey, ReplicaStatus> replicas) {
         return new Topic(

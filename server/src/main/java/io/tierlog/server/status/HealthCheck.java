@@ -12,6 +12,8 @@ import io.tierlog.server.status.ClusterStatus.Usage;
 import io.tierlog.tiering.TieringStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the problems of a cluster from its state, the most severe first. */
 final class HealthCheck {
@@ -27,7 +29,8 @@ final class HealthCheck {
         this.topics = topics;
     }
 
-    static List<Problem> findProblems(ClusterDescription cluster, List<Broker> brokers, List<Topic> topics) {
+    static List<Problem> findProblems(
+            ClusterDescription cluster, List<Broker> brokers, Map<Integer, String> brokerErrors, List<Topic> topics) {
         HealthCheck check = new HealthCheck(topics);
         if (!cluster.controllerReachable()) {
             check.problems.add(new Problem(
@@ -49,7 +52,7 @@ final class HealthCheck {
                 "under-replicated",
                 "Start or replace the stopped brokers. A running follower rejoins by itself.");
         cluster.controllers().forEach(controller -> check.checkController(controller));
-        brokers.forEach(broker -> check.checkBroker(broker));
+        brokers.forEach(broker -> check.checkBroker(broker, brokerErrors.get(broker.brokerId())));
         return List.copyOf(check.problems);
     }
 
@@ -86,7 +89,7 @@ final class HealthCheck {
         }
     }
 
-    private void checkBroker(Broker broker) {
+    private void checkBroker(Broker broker, @Nullable String error) {
         String name = "Broker " + broker.brokerId();
         Usage usage = broker.usage();
         if (usage == null) {
@@ -95,7 +98,8 @@ final class HealthCheck {
                             + (broker.status() == BrokerRegistration.Status.ACTIVE
                                     ? " does not answer at "
                                     : " is down at ")
-                            + broker.address(),
+                            + broker.address()
+                            + (error == null ? "" : ": " + error),
                     "Check its process and its log, and start it again; an empty data directory is allowed."));
             return;
         }

@@ -96,7 +96,7 @@ public final class StatusPage {
                 .thenApply(_ -> encodeDocument(new Document(
                         timeMs,
                         services.getBrokerId(),
-                        ClusterStatus.joinDescriptions(metadata.description(), descriptions))));
+                        ClusterStatus.joinDescriptions(metadata.description(), descriptions, Map.of()))));
     }
 
     private HttpContent encodeDocument(Document content) {

@@ -55,7 +55,9 @@ class RandomFaultHistoryTest {
         assignRacks();
         Path file = cluster.getDirectory().getPath().resolve("history.gz");
         RecorderConfig config = new RecorderConfig(
-clientProperties, unauthorizedProperties, NAME_PREFIX,
+                clientProperties,
+                unauthorizedProperties,
+                NAME_PREFIX,
                 RECORDS_PER_SECOND,
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
                 seed);
@@ -82,13 +84,16 @@ clientProperties, unauthorizedProperties, NAME_PREFIX,
         }
         if (unauthorizedProperties != null) {
             for (String api : List.of("Produce", "Fetch", "DeleteRecords")) {
-                assertThat(report.getCounter(HistoryChecker.REFUSALS + api)).as(api).isPositive();
+                assertThat(report.getCounter(HistoryChecker.REFUSALS + api))
+                        .as(api)
+                        .isPositive();
             }
         }
     }
 
     /** Returns the client properties of a new user who has {@code topicOperations} on the recorder's topics. */
-    private Map<String, String> createUser(SecuredCluster secured, String userName, AclOperation... topicOperations) throws Exception {
+    private Map<String, String> createUser(SecuredCluster secured, String userName, AclOperation... topicOperations)
+            throws Exception {
         secured.createUser(userName);
         for (AclOperation operation : topicOperations) {
             secured.allowOperation(userName, operation, ResourceType.TOPIC, NAME_PREFIX);

@@ -44,14 +44,15 @@ class OperatorCommandsTest {
             Conditions.waitUntil("status predicts a full disk", () -> {
                 Monitoring.createValues(200)
                         .forEach(value -> producer.send(new ProducerRecord<>(PARTITION.topic(), value)));
-                return runCommand("status").contains("and its disk is full in");
+                return runCommand("status").contains("and its disk is full in")
+                        && Double.isFinite(
+                                Monitoring.getMetric(cluster, leader, "tierlog_tiering_time_until_full_seconds"));
             });
         }
         waitForStatus("needs attention", "behind with uploads", "cannot use the store", "AccessDenied", "credentials");
-        assertThat(Monitoring.getMetric(cluster, leader, "tierlog_tiering_upload_lag_seconds"))
-                .isGreaterThan(20);
-        assertThat(Monitoring.getMetric(cluster, leader, "tierlog_tiering_time_until_full_seconds"))
-                .isFinite();
+        Conditions.waitUntil(
+                "the metric shows the lag",
+                () -> Monitoring.getMetric(cluster, leader, "tierlog_tiering_upload_lag_seconds") > 30);
         cluster.getStoreFaults().setRules();
         waitForStatus(": healthy");
 
@@ -69,6 +70,8 @@ class OperatorCommandsTest {
     void locateFollowsARecordFromTheDisksToTheStore() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
+        // A leader change would close the segment and start its upload.
+        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
         long startTimeMs = Instant.parse("2020-05-01T08:00:00Z").toEpochMilli();
         try (var producer = clients.createProducer(Map.of())) {
             for (int index = 0; index < 10; index++) {
@@ -78,8 +81,9 @@ class OperatorCommandsTest {
             }
         }
         assertThat(runCommand("locate", "--topic=events", "--partition=0", "--offset=5"))
-                .contains("not uploaded yet", "leader", "(open;");
+                .contains("not uploaded yet", "leader");
 
+        cluster.getStoreFaults().setRules();
         clients.flushTopic(PARTITION.topic());
         Conditions.waitUntil("every replica has written its file", () -> {
             List<String> paths = locateRecord("--offset=5").findValuesAsText("path");

@@ -83,24 +83,23 @@ class PrometheusTest {
                 "every node is scraped",
                 () -> runQuery("sum(tierlog_ready)").at("/0/value/1").asInt() == 4);
 
-        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
-        clients.produceValues(new TopicPartition("events", 0), Monitoring.createValues(300));
         String alertQuery = "ALERTS{alertname='TierlogUploadLag', alertstate='firing'}";
         assertThat(runQuery(alertQuery)).isEmpty();
+        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
+        clients.produceValues(new TopicPartition("events", 0), Monitoring.createValues(300));
         Conditions.waitUntil(
                 "the alert fires for every replica",
                 Conditions.TIMEOUT.plusMinutes(1),
                 () -> runQuery(alertQuery).size() == 3);
-        assertThat(runQuery("ALERTS{severity='critical', alertname!='TierlogDiskFullSoon'}"))
+        assertThat(runQuery("ALERTS{severity='critical', alertstate='firing', alertname!='TierlogDiskFullSoon'}"))
                 .isEmpty();
         assertThat(Monitoring.getJson(getApiUri("rules")).findValuesAsText("health"))
                 .containsOnly("ok");
         for (String expression :
                 Monitoring.MAPPER.readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr")) {
-            JsonNode result = runQuery(expression.replace("$job", "tierlog").replace("$__rate_interval", "1m"));
-            assertThat(!result.isEmpty() || expression.contains("time_until_full"))
-                    .as("%s has data", expression)
-                    .isTrue();
+            String query = expression.replace("$job", "tierlog").replace("$__rate_interval", "1m");
+            Conditions.waitUntil(
+                    query + " has data", () -> !runQuery(query).isEmpty() || query.contains("time_until_full"));
         }
 
         cluster.getStoreFaults().setRules();

@@ -60,10 +60,10 @@ class StatusPageTest {
         cluster.killNodes(NodeName.nameBroker(3));
         browser.clickElement("#only-unhealthy");
         browser.waitForText("#problems li", "Broker 3 is down");
-        assertThat(browser.getTexts("#partitions tr"))
-                .singleElement()
-                .asString()
-                .contains("events-0", "under-replicated");
+        Conditions.waitUntil("only the under-replicated partition is listed", () -> {
+            List<String> rows = browser.getTexts("#partitions tr");
+            return rows.size() == 1 && rows.getFirst().matches("(?s)events-0.*under-replicated.*");
+        });
         assertThat(browser.getErrors()).isEmpty();
 
         cluster.killNodes(NodeName.nameBroker(1));
