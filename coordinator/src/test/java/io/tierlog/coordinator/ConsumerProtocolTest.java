@@ -134,6 +134,32 @@ class ConsumerProtocolTest {
         assertThat(other.exchangeHeartbeat().owned).hasSize(6);
     }
 
+    @Test
+    void expiresDeadMemberDespiteFrequentFailovers() {
+        broker = new FakeBroker(1, CoordinatorConfig.createTiny());
+        Member dead = new Member(null);
+        Member live = new Member(null);
+        reconcileMembers(List.of(dead, live));
+        for (int failoverCount = 0; failoverCount < 4; failoverCount++) {
+            reconcileMembers(List.of(live));
+            broker.uploadLog();
+            broker.failOver();
+        }
+        assertThat(live.exchangeHeartbeat().owned).hasSize(3);
+        reconcileMembers(List.of(live));
+        assertThat(live.owned).hasSize(6);
+    }
+
+    @Test
+    void keepsRenewedSessionAcrossFailover() {
+        Member member = new Member(null).exchangeHeartbeat();
+        broker.runFor(44_000);
+        member.exchangeHeartbeat();
+        broker.failOver();
+        broker.runFor(44_000);
+        assertThat(member.exchangeHeartbeat().owned).hasSize(6);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}"})
     void refusesInvalidOrExplosiveRegularExpression(String regex) {

@@ -78,7 +78,7 @@ public final class ConsumerGroup implements Membership {
         ConsumerMember member =
                 joining ? joinGroup(origin, request) : requireCurrentMember(request, reportedPartitions);
         boolean changed = updateMember(member, request) || joining;
-        member.session.setTimeout(context.getConfig().sessionTimeout().toMillis());
+        member.session.renewSession();
         updateTargets(origin);
         if (joining) {
             reconciler.trimToTarget(member);
@@ -146,6 +146,14 @@ public final class ConsumerGroup implements Membership {
         member.restoreState(record);
     }
 
+    /** The member is missing if its record was deleted; the checkpoint that follows then has both. */
+    public void replayIdleTime(GroupRecord.ConsumerMemberIdle record) {
+        ConsumerMember member = members.get(record.memberId());
+        if (member != null) {
+            member.session.replayIdleTime(record.idleMs());
+        }
+    }
+
     @Override
     public void replayRemoval(String memberId) {
         ConsumerMember member = members.get(memberId);
@@ -157,7 +165,7 @@ public final class ConsumerGroup implements Membership {
     @Override
     public void resumeMembers() {
         for (ConsumerMember member : members.values()) {
-            member.session.setTimeout(context.getConfig().sessionTimeout().toMillis());
+            member.session.resumeSession();
             reconciler.resumeMember(member, context.getMonotonicNanos());
         }
     }
@@ -165,7 +173,10 @@ public final class ConsumerGroup implements Membership {
     @Override
     public void writeState() {
         writeGroup();
-        members.values().forEach(this::writeMember);
+        for (ConsumerMember member : members.values()) {
+            writeMember(member);
+            member.session.writeState();
+        }
     }
 
     @Override
@@ -278,7 +289,7 @@ public final class ConsumerGroup implements Membership {
         if (requestEpoch == ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH
                 && member.identity.instanceId() != null) {
             member.epoch = requestEpoch;
-            member.session.setTimeout(context.getConfig().sessionTimeout().toMillis());
+            member.session.renewSession();
             reconciler.trimToTarget(member);
             writeMember(member);
         } else {
@@ -403,7 +414,7 @@ public final class ConsumerGroup implements Membership {
     }
 
     private ConsumerMember addMember(MemberIdentity identity, SubscriptionIndex.Entry entry) {
-        ConsumerMember member = new ConsumerMember(context, identity, entry, this::evictMember);
+        ConsumerMember member = new ConsumerMember(context, groupId, identity, entry, this::evictMember);
         members.put(identity.memberId(), member);
         if (identity.instanceId() != null) {
             membersByInstanceId.put(identity.instanceId(), member);
@@ -432,7 +443,7 @@ public final class ConsumerGroup implements Membership {
         members.remove(member.getMemberId());
         membersByInstanceId.remove(member.identity.instanceId(), member);
         subscriptions.releaseEntry(member.subscriptionEntry);
-        member.session.cancel();
+        member.session.cancelSession();
         member.revocation.cancel();
         context.addStateBytes(-MEMBER_BYTES);
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One member of a KIP-848 group. Owned by the shard. */
 final class ConsumerMember {
     final MemberIdentity identity;
-    final Deadline session;
+    final MemberSession session;
     final Deadline revocation;
 
     /** The partitions that the member may use, each with the member epoch in which it received it. */
@@ -46,12 +46,14 @@ final class ConsumerMember {
 
     ConsumerMember(
             GroupContext context,
+            String groupId,
             MemberIdentity identity,
             SubscriptionIndex.Entry subscriptionEntry,
             BiConsumer<ConsumerMember, String> expiryHandler) {
         this.identity = identity;
         this.subscriptionEntry = subscriptionEntry;
-        this.session = context.createDeadline(() -> expiryHandler.accept(this, "its session expired"));
+        this.session = new MemberSession(
+                context, groupId, identity.memberId(), () -> expiryHandler.accept(this, "its session expired"));
         this.revocation = context.createDeadline(() -> expiryHandler.accept(this, "it exceeded its rebalance timeout"));
     }
 

@@ -66,6 +66,9 @@ public sealed interface GroupRecord {
             SortedMap<UUID, Integer> partitionCounts)
             implements GroupRecord {}
 
+    /** How long coordinators have run without a heartbeat of a KIP-848 member. */
+    record ConsumerMemberIdle(String groupId, String memberId, long idleMs) implements GroupRecord {}
+
     record ConsumerMemberChanged(
             String groupId,
             MemberIdentity identity,

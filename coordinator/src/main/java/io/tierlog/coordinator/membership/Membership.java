@@ -34,7 +34,7 @@ public interface Membership {
     /** Applies the removal of a member during a load. */
     void replayRemoval(String memberId);
 
-    /** Starts the timeouts after a load; every member gets a whole session. */
+    /** Starts the timeouts after a load. */
     void resumeMembers();
 
     /** Writes the complete state. */

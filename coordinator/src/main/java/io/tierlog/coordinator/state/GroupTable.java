@@ -51,6 +51,8 @@ public final class GroupTable implements Checkpointer.Source {
                 obtainConsumerGroup(groupId).replayGroup(change);
             case GroupRecord.ConsumerMemberChanged change ->
                 obtainConsumerGroup(groupId).replayMember(change);
+            case GroupRecord.ConsumerMemberIdle idle ->
+                obtainConsumerGroup(groupId).replayIdleTime(idle);
         }
     }
 

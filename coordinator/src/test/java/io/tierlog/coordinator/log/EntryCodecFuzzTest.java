@@ -32,6 +32,7 @@ class EntryCodecFuzzTest {
             new GroupRecord.ClassicMemberChanged(
                     "group", MEMBER, 1, 2, List.of(new GroupRecord.Protocol("range", new byte[9])), new byte[20]),
             new GroupRecord.ConsumerGroupChanged("group", 5, 2, 1, new TreeMap<>(Map.of(PARTITION.topicId(), 4))),
+            new GroupRecord.ConsumerMemberIdle("group", "member", 3000),
             new GroupRecord.ConsumerMemberChanged(
                     "group",
                     MEMBER,

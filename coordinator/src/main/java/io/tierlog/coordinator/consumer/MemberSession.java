@@ -1,0 +1,84 @@
+package io.tierlog.coordinator.consumer;
+
+import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.GroupContext;
+
+/**
+ * The session of a KIP-848 member. The time without a heartbeat is stored in steps, and the next coordinator continues
+ * from there; otherwise frequent failovers would keep a dead member's partitions assigned. Time without a coordinator
+ * does not count. Owned by the shard.
+ */
+final class MemberSession {
+    private static final int HEARTBEATS_PER_STEP = 3;
+
+    private final GroupContext context;
+    private final String groupId;
+    private final String memberId;
+    private final Runnable expiryHandler;
+    private final Deadline stepDeadline;
+    private long idleMs;
+
+    MemberSession(GroupContext context, String groupId, String memberId, Runnable expiryHandler) {
+        this.context = context;
+        this.groupId = groupId;
+        this.memberId = memberId;
+        this.expiryHandler = expiryHandler;
+        this.stepDeadline = context.createDeadline(this::completeStep);
+    }
+
+    void renewSession() {
+        if (idleMs > 0) {
+            idleMs = 0;
+            writeIdleTime();
+        }
+        startStep();
+    }
+
+    /** Starts the timeout after a load, with what remains of it. */
+    void resumeSession() {
+        startStep();
+    }
+
+    void cancelSession() {
+        stepDeadline.cancel();
+    }
+
+    void replayIdleTime(long storedIdleMs) {
+        idleMs = storedIdleMs;
+    }
+
+    /** Writes this session's part of a checkpoint. */
+    void writeState() {
+        if (idleMs > 0) {
+            writeIdleTime();
+        }
+    }
+
+    private void startStep() {
+        stepDeadline.setTimeout(getStepMs());
+    }
+
+    private void completeStep() {
+        idleMs += getStepMs();
+        if (getRemainingMs() == 0) {
+            expiryHandler.run();
+        } else {
+            writeIdleTime();
+            startStep();
+        }
+    }
+
+    private long getStepMs() {
+        return Math.min(
+                HEARTBEATS_PER_STEP * context.getConfig().heartbeatInterval().toMillis(), getRemainingMs());
+    }
+
+    private long getRemainingMs() {
+        return Math.max(0, context.getConfig().sessionTimeout().toMillis() - idleMs);
+    }
+
+    private void writeIdleTime() {
+        context.writeRecord(new GroupRecord.ConsumerMemberIdle(groupId, memberId, idleMs));
+    }
+}
