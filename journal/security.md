@@ -32,6 +32,13 @@ and a mismatch of settings gets a message instead of a TLS error.
 - A login first waits for a read barrier. Clients treat a failed login as fatal, so it has to see a user that was just created through
   another broker, and waiting only for unknown users would reveal who exists.
 - SaslHandshake version 0 was first left out. kafka-python 2.0 and Sarama 1.22 know no other.
+- SCRAM first used the server class of kafka-clients. kcat 1.7.1 could not log in: librdkafka before 2.6.1 sends its own nonce twice, and
+  that class requires an exact match. The client's proof covers the doubled nonce, so the message cannot be corrected on the way in.
+  `ScramExchange` therefore parses the two messages itself, and keeps the library's hashing.
+- `--node-config` first trusted the node's own certificate chain, to save a setting. Every test passed, because all nodes of a test cluster shared one
+  certificate. With one for each machine, as the manual prescribes, `status` reported the other brokers as down. Hence `tls.ca.file`.
+- InitProducerId needs a Write binding on any topic. That was a scan of all ACLs for each producer, which is quadratic with one user for each
+  truck, so it is the one lookup with an index.
 - At the limit of unauthenticated connections, closing the oldest keeps silent clients from locking others out. Doing that at any age could keep
   a reconnecting fleet from finishing any login, so a connection gets 2 s first.
 
@@ -47,6 +54,7 @@ snapshot's time, and a reader of the bucket has the records anyway.
 | A range of batches larger than the tail cache | The follower stopped | 3,629 seeds |
 | An empty fragment in the offsets topic | An unchecked exception | 474 seeds |
 | A SCRAM user name of 2,028 characters | A stack overflow on the shard, before any login, in the regular expression of Kafka's parser | A boundary test |
+| A metadata snapshot with a duplicate key | An exception that the decoder does not declare | 2,407 seeds |
 | A segment footer that claims a block of up to 256 MiB | That much was allocated before the block was looked at | The first run under a memory cap |
 
 The replication parser had checked every length. Its faults were values that passed and then broke a precondition of the storage, so that

@@ -1,9 +1,7 @@
 package io.tierlog.storage;
 
-import io.tierlog.common.format.NewerVersionException;
-import java.util.function.Supplier;
-
 import io.tierlog.common.Metrics;
+import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
@@ -21,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,14 +64,20 @@ public final class DiskStorage implements LocalStorage {
                 .mapToObj(index -> ShardContext.create(environment, config, segmentIo, shardLoops.get(index), index))
                 .toList();
         long startNanos = environment.clock().getMonotonicNanos();
- DiskStorage storage; try {
+        DiskStorage storage;
+        try {
             storage = recoverDirectory(directory, config, contexts);
         } catch (UncheckedIOException e) {
             // Replay treats a checked exception as damage, so failed writes and syncs pass through it unchecked.
-            throw e.getCause() instanceof NewerVersionException newer ? newer : new IOException(e.getMessage(), e.getCause());
+            throw e.getCause() instanceof NewerVersionException newer
+                    ? newer
+                    : new IOException(e.getMessage(), e.getCause());
         }
-        LOGGER.info("Recovered the local logs: logBytes={}, durationMs={}", storage.getLogBytes(), (environment.clock().getMonotonicNanos() - startNanos) / 1_000_000);
-storage.stores.forEach(ShardLogStore::start);
+        LOGGER.info(
+                "Recovered the local logs: logBytes={}, durationMs={}",
+                storage.getLogBytes(),
+                (environment.clock().getMonotonicNanos() - startNanos) / 1_000_000);
+        storage.stores.forEach(ShardLogStore::start);
         Metrics metrics = environment.metrics();
         metrics.registerGauge("storage_log_bytes", "Bytes of batches in all local logs", storage::getLogBytes);
         metrics.registerGauge(

@@ -36,9 +36,14 @@ final class ClusterSecurity {
         authority = new TestAuthority(directory);
         SecurityConfig.TlsFiles files = authority.issueCertificate("node");
         nodeSettings = Map.of(
-                "cluster.secret.file", authority.replaceFile("secret", secret).toString(),
-                "tls.certificate.file", files.certificateFile().toString(),
-                "tls.key.file", files.keyFile().toString());
+                "cluster.secret.file",
+                authority.replaceFile("secret", secret).toString(),
+                "tls.certificate.file",
+                files.certificateFile().toString(),
+                "tls.ca.file",
+                files.caFile().toString(),
+                "tls.key.file",
+                files.keyFile().toString());
     }
 
     Map<String, String> getNodeSettings() {

@@ -38,6 +38,7 @@ public final class TestAuthority {
         return new SecurityConfig.TlsFiles(
                 replaceFile(name + ".pem", bundle.getCertificatePEM()),
                 replaceFile(name + ".key", bundle.getPrivateKeyPEM()),
+                getAuthorityFile(),
                 null);
     }
 

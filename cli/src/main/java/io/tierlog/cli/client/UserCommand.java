@@ -16,12 +16,14 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialAlteration;
 import org.apache.kafka.clients.admin.UserScramCredentialDeletion;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -75,6 +77,9 @@ public final class UserCommand {
             checkUsage(
                     passwordFile != null || outputFile != null,
                     "Give the password with --password-file, or receive a random one with --output");
+            checkUsage(
+                    outputFile == null || !Files.exists(outputFile),
+                    "--output=" + outputFile + " exists already; remove it or choose another name");
             String password = passwordFile == null
                     ? generatePassword()
                     : Files.readAllLines(passwordFile).stream().findFirst().orElse("");
@@ -90,6 +95,12 @@ public final class UserCommand {
                                 .toList())
                         .all()
                         .get();
+            } catch (ExecutionException e) {
+                // After a timeout the password may still take effect.
+                if (outputFile != null && !(e.getCause() instanceof RetriableException)) {
+                    Files.deleteIfExists(outputFile);
+                }
+                throw e;
             }
             printResult(
                     Map.of("user", userName),

@@ -21,13 +21,23 @@ public record SecurityConfig(
         boolean allowUnauthenticated) {
     public static final SecurityConfig DISABLED = new SecurityConfig(null, List.of(), null, false, false);
 
-    /** PEM files; {@code clientCaFile} holds the authorities whose certificates authenticate clients. */
+    /**
+     * PEM files.
+     *
+     * @param caFile the authorities of the brokers' certificates, for the commands that read a node's configuration
+     * @param clientCaFile the authorities whose certificates authenticate clients
+     */
     public record TlsFiles(
-            Path certificateFile, Path keyFile, @Nullable Path clientCaFile) {}
+            Path certificateFile,
+            Path keyFile,
+            Path caFile,
+            @Nullable Path clientCaFile) {}
 
     static SecurityConfig parse(Map<String, String> values) {
         requireSetting(values, Settings.TLS_CERTIFICATE_FILE, Settings.TLS_KEY_FILE);
         requireSetting(values, Settings.TLS_KEY_FILE, Settings.TLS_CERTIFICATE_FILE);
+        requireSetting(values, Settings.TLS_CERTIFICATE_FILE, Settings.TLS_CA_FILE);
+        requireSetting(values, Settings.TLS_CA_FILE, Settings.TLS_CERTIFICATE_FILE);
         requireSetting(values, Settings.TLS_CLIENT_CA_FILE, Settings.TLS_CERTIFICATE_FILE);
         requireSetting(values, Settings.TLS_CLIENT_CA_FILE, Settings.CLUSTER_SECRET_FILE);
         requireSetting(values, Settings.SUPER_USERS, Settings.CLUSTER_SECRET_FILE);
@@ -37,6 +47,7 @@ public record SecurityConfig(
                 .map(file -> new TlsFiles(
                         file,
                         Settings.TLS_KEY_FILE.getRequiredValue(values),
+                        Settings.TLS_CA_FILE.getRequiredValue(values),
                         Settings.TLS_CLIENT_CA_FILE.findValue(values).orElse(null)))
                 .orElse(null);
         return new SecurityConfig(
@@ -57,8 +68,7 @@ public record SecurityConfig(
     private static void requireSetting(Map<String, String> values, Setting<?> dependent, Setting<?> required) {
         if (dependent.findValue(values).isPresent()
                 && required.findValue(values).isEmpty()) {
-            throw new ConfigException(
-                    "Missing setting %s: %s has no effect without it".formatted(required.key(), dependent.key()));
+            throw new ConfigException("Missing setting %s: %s needs it".formatted(required.key(), dependent.key()));
         }
     }
 }

@@ -49,6 +49,7 @@ final class Settings {
     static final Setting<List<String>> SUPER_USERS = new Setting<>("super.users", Settings::parsePrincipals);
     static final Setting<Path> TLS_CERTIFICATE_FILE = createPathSetting("tls.certificate.file");
     static final Setting<Path> TLS_KEY_FILE = createPathSetting("tls.key.file");
+    static final Setting<Path> TLS_CA_FILE = createPathSetting("tls.ca.file");
     static final Setting<Path> TLS_CLIENT_CA_FILE = createPathSetting("tls.client.ca.file");
     static final Setting<Boolean> TLS_BETWEEN_NODES = new Setting<>("tls.between.nodes", Settings::parseBoolean);
     static final Setting<Boolean> ALLOW_UNAUTHENTICATED =
@@ -67,6 +68,7 @@ final class Settings {
             SUPER_USERS,
             TLS_CERTIFICATE_FILE,
             TLS_KEY_FILE,
+            TLS_CA_FILE,
             TLS_CLIENT_CA_FILE,
             TLS_BETWEEN_NODES,
             ALLOW_UNAUTHENTICATED,

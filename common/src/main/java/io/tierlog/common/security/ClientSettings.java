@@ -21,9 +21,7 @@ public final class ClientSettings {
         }
         SecurityConfig.TlsFiles tls = config.tls();
         if (tls != null) {
-            // The node's own chain is trusted, under whichever name or address the node is reached.
-            settings.putAll(createForAuthority(tls.certificateFile()));
-            settings.put("ssl.endpoint.identification.algorithm", "");
+            settings.putAll(createForAuthority(tls.caFile()));
         }
         return settings;
     }

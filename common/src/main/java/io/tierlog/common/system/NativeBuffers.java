@@ -1,7 +1,6 @@
 package io.tierlog.common.system;
 
 import io.tierlog.common.io.Disk;
-
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -38,7 +37,8 @@ final class NativeBuffers {
     static ByteBuffer allocateAlignedBuffer(int sizeBytes) {
         int alignmentBytes = sizeBytes < HUGE_PAGE_BYTES ? Disk.BLOCK_SIZE : HUGE_PAGE_BYTES;
         int capacityBytes = Math.multiplyExact(Math.ceilDiv(sizeBytes, alignmentBytes) + 1, alignmentBytes);
-        ByteBuffer buffer = allocateBuffer(capacityBytes).alignedSlice(alignmentBytes).slice(0, sizeBytes);
+        ByteBuffer buffer =
+                allocateBuffer(capacityBytes).alignedSlice(alignmentBytes).slice(0, sizeBytes);
         if (alignmentBytes == HUGE_PAGE_BYTES) {
             requestHugePages(MemorySegment.ofBuffer(buffer));
         }

@@ -1,8 +1,5 @@
 package io.tierlog.common.system;
 
-import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
-
 import io.netty.util.concurrent.Future;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.EventLoop;
@@ -11,9 +8,11 @@ import io.tierlog.common.io.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -67,17 +67,13 @@ public final class AccessPolicy {
     /** Returns what is stored for {@code saltedPassword}, which must not be empty. */
     public static ScramCredential deriveCredential(
             ScramMechanism mechanism, byte[] saltedPassword, byte[] salt, int iterationCount) {
-        try {
-            var keys = createFormatter(mechanism).generateCredential(salt, saltedPassword, iterationCount);
-            Base64.Encoder encoder = Base64.getEncoder();
-            return new ScramCredential(
-                    encoder.encodeToString(salt),
-                    encoder.encodeToString(keys.storedKey()),
-                    encoder.encodeToString(keys.serverKey()),
-                    iterationCount);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        var keys = createFormatter(mechanism).generateCredential(salt, saltedPassword, iterationCount);
+        Base64.Encoder encoder = Base64.getEncoder();
+        return new ScramCredential(
+                encoder.encodeToString(salt),
+                encoder.encodeToString(keys.storedKey()),
+                encoder.encodeToString(keys.serverKey()),
+                iterationCount);
     }
 
     /** Returns the credential of a user. An unknown user gets one that no password matches, so that a login does not reveal who exists. */
@@ -137,8 +133,12 @@ public final class AccessPolicy {
         return new BigInteger(1, entropy).toString(Character.MAX_RADIX).getBytes(StandardCharsets.US_ASCII);
     }
 
-    private static ScramFormatter createFormatter(ScramMechanism mechanism) throws GeneralSecurityException {
-        return new ScramFormatter(org.apache.kafka.common.security.scram.internals.ScramMechanism.forMechanismName(
-                mechanism.mechanismName()));
+    public static ScramFormatter createFormatter(ScramMechanism mechanism) {
+        try {
+            return new ScramFormatter(org.apache.kafka.common.security.scram.internals.ScramMechanism.forMechanismName(
+                    mechanism.mechanismName()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }

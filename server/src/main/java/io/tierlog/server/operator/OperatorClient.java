@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.ClientDnsLookup;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -73,6 +74,7 @@ public final class OperatorClient {
                         ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
                         logContext)) {
             List<String> failures = new ArrayList<>();
+
             for (InetSocketAddress address :
                     ClientUtils.parseAndValidateAddresses(servers, ClientDnsLookup.USE_ALL_DNS_IPS)) {
                 try {
@@ -84,6 +86,7 @@ public final class OperatorClient {
                     }
                 } catch (IOException e) {
                     selector.close(CONNECTION_ID);
+
                     failures.add("%s:%d: %s".formatted(address.getHostString(), address.getPort(), e.getMessage()));
                     continue;
                 }
@@ -132,10 +135,12 @@ public final class OperatorClient {
 
     private static String describeDisconnect(ChannelState state) {
         if (state.exception() != null) {
-            return String.valueOf(state.exception().getMessage());
+            // The reason for a failed TLS handshake is in the cause.
+            Throwable cause = state.exception().getCause();
+            return state.exception().getMessage() + (cause instanceof SSLException ? ": " + cause.getMessage() : "");
         }
         return state.state() == ChannelState.State.NOT_CONNECTED
                 ? "connection failed"
-                : "the broker closed the connection";
+                : "the broker closed the connection, as it does if the client lacks the TLS or SASL settings";
     }
 }

@@ -9,6 +9,7 @@ import io.tierlog.metadata.access.ScramIdentity;
 import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.simulatedio.Mutations;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ class SaslFuzzTest {
     private static final int ITERATION_COUNT = 4096;
 
     private final Map<String, byte[]> saltedPasswords = new HashMap<>();
+
+    /** What the client sends before the nonce of the challenge. */
+    private String noncePrefix = "";
 
     private final AccessPolicy policy = new AccessPolicy(new ClusterSecret("s".repeat(32)), List.of());
     private final AccessControl access = AccessControl.EMPTY.withCredential(
@@ -86,7 +90,7 @@ class SaslFuzzTest {
             return null;
         }
         assertThat(first.userName()).isNull();
-        String clientFinal = "c=biws,r=" + new ScramMessages.ServerFirstMessage(first.response()).nonce();
+        String clientFinal = "c=biws,r=" + noncePrefix + new ScramMessages.ServerFirstMessage(first.response()).nonce();
         ScramFormatter formatter =
                 new ScramFormatter(org.apache.kafka.common.security.scram.internals.ScramMechanism.SCRAM_SHA_256);
         if (!saltedPasswords.containsKey(password)) {
@@ -107,9 +111,33 @@ class SaslFuzzTest {
         String userName = "a".repeat(SaslExchange.MAX_MESSAGE_BYTES - 20);
         FutureTask<String> login =
                 new FutureTask<>(() -> performScram(userName, PASSWORD, "", UnaryOperator.identity()));
-        // Classes are initialized on this thread.
-        performScram("alice", PASSWORD, "", UnaryOperator.identity());
+
         Thread.ofPlatform().stackSize(200 << 10).start(login);
         assertThat(login.get()).isNull();
+    }
+
+    @Test
+    void acceptsTheRepeatedNonceOfOldLibrdkafkaAndNoOther() throws Exception {
+        noncePrefix = "nonce";
+        assertThat(performScram("alice", PASSWORD, "", UnaryOperator.identity()))
+                .isEqualTo("alice");
+        assertThat(performScram("alice", "another", "", UnaryOperator.identity()))
+                .isNull();
+        noncePrefix = "other";
+        assertThat(performScram("alice", PASSWORD, "", UnaryOperator.identity()))
+                .isNull();
+    }
+
+    @Test
+    void refusesAReplayedLogin() throws Exception {
+        List<byte[]> messages = new ArrayList<>();
+        assertThat(performScram("alice", PASSWORD, "", message -> {
+                    messages.add(message);
+                    return message;
+                }))
+                .isEqualTo("alice");
+        assertThat(performScram("alice", PASSWORD, "", _ -> messages.removeFirst()))
+                .isNull();
+        assertThat(messages).isEmpty();
     }
 }

@@ -45,6 +45,7 @@ public record SecuredCluster(TestCluster cluster, TestAuthority authority, TestC
                         "cluster.secret.file",
                         authority.replaceFile("secret", SECRET).toString())
                 .setNodeSetting("tls.certificate.file", files.certificateFile().toString())
+                .setNodeSetting("tls.ca.file", files.caFile().toString())
                 .setNodeSetting("tls.key.file", files.keyFile().toString())
                 .setNodeSetting(
                         "tls.client.ca.file", authority.getAuthorityFile().toString())

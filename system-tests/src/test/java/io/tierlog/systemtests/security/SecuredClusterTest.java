@@ -225,6 +225,32 @@ class SecuredClusterTest {
         assertThat(CLUSTER.runCommand("enable-deletion", "--command-config=" + file)
                         .stderr())
                 .contains("lacks the permission ALTER on the cluster");
+        Path refusedFile = file.resolveSibling("refused.properties");
+        assertThat(CLUSTER.runCommand(
+                                "user", "set", "--user=admin", "--output=" + refusedFile, "--command-config=" + file)
+                        .stderr())
+                .contains("lacks the permission ALTER on the cluster");
+        assertThat(refusedFile).doesNotExist();
+    }
+
+    @Test
+    void reachesEveryBrokerWithTheConfigurationOfANodeThatHasItsOwnCertificate() throws Exception {
+        SecurityConfig.TlsFiles files = secured.authority().issueCertificate("other-machine");
+        String settings = Files.readString(getConfigFile())
+                + "\ntls.certificate.file=%s\ntls.key.file=%s\n".formatted(files.certificateFile(), files.keyFile());
+        Path file = secured.authority().replaceFile("other-machine.properties", settings);
+        Conditions.waitUntil(
+                "every broker answers",
+                () -> !CLUSTER.runCommand("status", "--node-config=" + file)
+                        .requireSuccess()
+                        .stdout()
+                        .contains("does not answer"));
+
+        Path otherAuthority =
+                new TestAuthority(CLUSTER.getDirectory().getPath().resolve("unrelated")).getAuthorityFile();
+        secured.authority().replaceFile("other-machine.properties", settings + "tls.ca.file=" + otherAuthority);
+        assertThat(CLUSTER.runCommand("status", "--node-config=" + file).stderr())
+                .contains("SSL handshake failed", "certification path");
     }
 
     @Test
