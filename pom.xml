@@ -23,6 +23,7 @@
     <module>local-store</module>
     <module>cli</module>
     <module>benchmark</module>
+    <module>catalog-benchmark</module>
     <module>simulation</module>
     <module>system-tests</module>
   </modules>
@@ -180,6 +181,11 @@
       <dependency>
         <groupId>io.tierlog</groupId>
         <artifactId>tierlog-benchmark</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tierlog</groupId>
+        <artifactId>tierlog-catalog-benchmark</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

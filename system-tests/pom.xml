@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-catalog-benchmark</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
       <artifactId>tierlog-simulated-io</artifactId>
       <scope>test</scope>
     </dependency>

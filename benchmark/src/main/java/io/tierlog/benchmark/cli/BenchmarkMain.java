@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "benchmark",
         description = "Verified, open-loop benchmarks. See docs/benchmarks.md.",
+        footer = "  catalog  Measure a local cluster with a synthetic catalog.",
         subcommands = {RunCommand.class, GroupsCommand.class, CompareCommand.class, ReportCommand.class})
 public final class BenchmarkMain {
     @Option(
@@ -26,7 +27,12 @@ public final class BenchmarkMain {
     }
 
     static CommandLine createCommandLine() {
-        return new CommandLine(new BenchmarkMain())
+        return createCommandLine(new BenchmarkMain());
+    }
+
+    /** Returns a parser for {@code rootCommand} with the error messages and exit codes of all benchmark commands. */
+    public static CommandLine createCommandLine(Object rootCommand) {
+        return new CommandLine(rootCommand)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(120)
                 .setUsageHelpLongOptionsMaxWidth(40)

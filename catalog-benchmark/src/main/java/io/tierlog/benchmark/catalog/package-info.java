@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.catalog;
+
+import org.jspecify.annotations.NullMarked;
