@@ -3,6 +3,7 @@ package io.tierlog.controller;
 import io.tierlog.metadata.MetadataPosition;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,8 @@ public interface ConsensusLog {
         /** Applies a committed entry, and returns whether it was accepted. Indexes increase, but not by one. */
         boolean applyEntry(MetadataPosition position, byte[] entry) throws IOException;
 
-        byte[] encodeSnapshot();
+        /** Returns an encoder of the current state, which any thread may run while further entries are applied. */
+        Supplier<byte[]> captureSnapshot();
 
         /** Replaces the state by a snapshot, or by the state of an empty log if {@code snapshot} is null. */
         void restoreSnapshot(byte @Nullable [] snapshot) throws IOException;

@@ -7,6 +7,7 @@ import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the metadata log on the consensus log's thread, and reports each change on the controller's loop. */
@@ -42,8 +43,8 @@ final class MetadataStateMachine implements ConsensusLog.StateMachine {
     }
 
     @Override
-    public byte[] encodeSnapshot() {
-        return state.encodeSnapshot();
+    public Supplier<byte[]> captureSnapshot() {
+        return state::encodeSnapshot;
     }
 
     @Override

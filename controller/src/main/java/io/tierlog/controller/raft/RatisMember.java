@@ -92,6 +92,7 @@ final class RatisMember implements AutoCloseable {
                         stateMachine,
                         environment.disk(),
                         directory.getInitialSnapshotPath(),
+                        config.snapshotIntervalEntries() / 4,
                         roleChangeListener,
                         error -> {
                             startFailure.compareAndSet(null, error);

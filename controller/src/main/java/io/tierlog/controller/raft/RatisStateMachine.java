@@ -4,7 +4,6 @@ import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
 import io.tierlog.controller.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -12,12 +11,13 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -25,7 +25,6 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link ConsensusLog.StateMachine} to Ratis, and keeps its snapshots in files. */
@@ -40,19 +39,23 @@ final class RatisStateMachine extends BaseStateMachine {
     private final ConsensusLog.StateMachine delegate;
     private final Disk disk;
     private final Path initialSnapshotPath;
+    private final int maxSnapshotLagEntries;
     private final Runnable roleChangeListener;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable Path receiveDirectory;
+    private volatile @Nullable PendingSnapshot pendingSnapshot;
 
     RatisStateMachine(
             ConsensusLog.StateMachine delegate,
             Disk disk,
             Path initialSnapshotPath,
+            int maxSnapshotLagEntries,
             Runnable roleChangeListener,
             Consumer<Throwable> failureHandler) {
         this.delegate = delegate;
         this.disk = disk;
         this.initialSnapshotPath = initialSnapshotPath;
+        this.maxSnapshotLagEntries = maxSnapshotLagEntries;
         this.roleChangeListener = roleChangeListener;
         this.failureHandler = failureHandler;
     }
@@ -64,7 +67,8 @@ final class RatisStateMachine extends BaseStateMachine {
         receiveDirectory = raftStorage.getStorageDir().getTmpDir().toPath();
         if (disk.exists(initialSnapshotPath)) {
             if (storage.getLatestSnapshot() == null) {
-                writeSnapshot(INITIAL_SNAPSHOT_POSITION, disk.readFile(initialSnapshotPath));
+                byte[] content = disk.readFile(initialSnapshotPath);
+                startSnapshot(INITIAL_SNAPSHOT_POSITION, () -> content).publishSnapshot(storage);
             }
             disk.delete(initialSnapshotPath);
         }
@@ -83,6 +87,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
+        discardPendingSnapshot();
         try {
             getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
         } catch (IOException | RuntimeException e) {
@@ -107,11 +112,27 @@ final class RatisStateMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(accepted ? ACCEPTED : Message.EMPTY);
     }
 
+    /**
+     * Ratis calls this on the thread that applies entries, after each batch of them until it returns an index. It waits
+     * for the file only after {@code maxSnapshotLagEntries} further entries, which bounds the length of the log.
+     */
     @Override
     public long takeSnapshot() throws IOException {
         TermIndex position = getLastAppliedTermIndex();
-        writeSnapshot(position, delegate.encodeSnapshot());
-        return position.getIndex();
+        PendingSnapshot snapshot = pendingSnapshot;
+        if (snapshot == null) {
+            snapshot = startSnapshot(position, delegate.captureSnapshot());
+            pendingSnapshot = snapshot;
+        }
+        if (!snapshot.isDone() && position.getIndex() - snapshot.getIndex() < maxSnapshotLagEntries) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        try {
+            snapshot.publishSnapshot(storage);
+        } finally {
+            pendingSnapshot = null;
+        }
+        return snapshot.getIndex();
     }
 
     @Override
@@ -137,6 +158,7 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Ratis closes a member by itself in several cases, and this is the only call that all of them make. */
     @Override
     public void close() {
+        discardPendingSnapshot();
         failureHandler.accept(new IllegalStateException(
                 "This controller has left the quorum: it was removed, or its metadata log failed"));
     }
@@ -160,11 +182,16 @@ final class RatisStateMachine extends BaseStateMachine {
         }
     }
 
-    private void writeSnapshot(TermIndex position, byte[] snapshot) throws IOException {
-        File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
-        disk.replaceFile(file.toPath(), snapshot);
-        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(
-                new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), position));
+    private PendingSnapshot startSnapshot(TermIndex position, Supplier<byte[]> encoder) {
+        return new PendingSnapshot(disk, initialSnapshotPath.resolveSibling("next-snapshot"), position, encoder);
+    }
+
+    private void discardPendingSnapshot() {
+        PendingSnapshot snapshot = pendingSnapshot;
+        if (snapshot != null) {
+            snapshot.waitUntilDone();
+            pendingSnapshot = null;
+        }
     }
 
     private void loadSnapshot() throws IOException {

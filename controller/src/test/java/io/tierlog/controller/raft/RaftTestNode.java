@@ -10,8 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
@@ -24,6 +27,11 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
 
     /** Delays every Raft call and report of this node, since each of them reads the lineage. */
     volatile Duration callDelay = Duration.ZERO;
+
+    final AtomicInteger capturedSnapshotCount = new AtomicInteger();
+
+    /** The encoding of a snapshot waits for this. */
+    volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
 
     private volatile long leaderTerm = ConsensusLog.NOT_LEADER;
     private SystemEnvironment system;
@@ -79,8 +87,13 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     }
 
     @Override
-    public byte[] encodeSnapshot() {
-        return String.join("\n", entries).getBytes(StandardCharsets.UTF_8);
+    public Supplier<byte[]> captureSnapshot() {
+        byte[] snapshot = String.join("\n", entries).getBytes(StandardCharsets.UTF_8);
+        capturedSnapshotCount.incrementAndGet();
+        return () -> {
+            snapshotPermission.join();
+            return snapshot;
+        };
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -91,6 +92,33 @@ class RatisConsensusLogTest {
         startNodes();
         appendEntries(1);
         waitUntilAllNodesAgree();
+    }
+
+    @Test
+    void appliesEntriesWhileItWritesASnapshot() throws Exception {
+        SortedMap<Integer, Endpoint> soleAddress = addresses.headMap(2);
+        RaftTestNode node = new RaftTestNode(new RaftConfig(
+                1, directory.resolve("sole"), soleAddress.get(1), soleAddress, ELECTION_TIMEOUT, 128, 1 << 20));
+        nodes.set(0, node);
+        node.snapshotPermission = new CompletableFuture<>();
+        node.format();
+        node.start();
+        try {
+            while (node.capturedSnapshotCount.get() == 0) {
+                appendEntries(1);
+            }
+            appendEntries(3);
+            assertThat(listFiles(node, "snapshot.")).isEmpty();
+        } finally {
+            node.snapshotPermission.complete(null);
+        }
+        appendEntries(40);
+        node.stop();
+
+        assertThat(listFiles(node, "snapshot.")).isNotEmpty();
+        node.start();
+        appendEntries(1);
+        assertThat(node.entries.stream().distinct()).containsExactlyElementsOf(acknowledgedEntries);
     }
 
     @Test

@@ -82,7 +82,7 @@ final class SimulatedConsensusLog implements ConsensusLog {
             int entryCount = deliveredCount;
             runOnLoop(() -> {
                 boolean accepted = target.applyEntry(entry.position(), entry.content());
-                quorum.offerSnapshot(entryCount, target::encodeSnapshot);
+                quorum.offerSnapshot(entryCount, () -> target.captureSnapshot().get());
                 CompletableFuture<Boolean> result =
                         resultsByIndex.remove(entry.position().index());
                 if (result != null) {
