@@ -226,7 +226,8 @@ public final class CatalogBenchmark implements Callable<Integer> {
 
     private void printFigure(String name, Object value) {
         PrintWriter output = spec.commandLine().getOut();
-        output.printf(Locale.ROOT, value instanceof Double ? "%-48s%.1f%n" : "%-48s%s%n", name, value);
+        output.printf(
+                "%-48s%s%n", name, value instanceof Double number ? String.format(Locale.ROOT, "%.1f", number) : value);
         output.flush();
     }
 }
