@@ -164,6 +164,10 @@ public final class ClientConnection {
         shard.registerChannel(channel);
     }
 
+    boolean isPipelining() {
+        return exchanges.size() > 1;
+    }
+
     void scheduleFlush() {
         if (!flushScheduled) {
             flushScheduled = true;

@@ -19,6 +19,15 @@ final class ListenerShard {
     private static final Logger LOG = LoggerFactory.getLogger(ListenerShard.class);
     private static final int SWEEPS_PER_STALL_TIMEOUT = 4;
 
+    /**
+     * A socket write costs more than all other work for a small request, and one commit can complete hundreds of
+     * requests. Polling after a few writes keeps them from delaying the next commit. See journal/request-path.md.
+     */
+    private static final int MIN_FLUSHES_PER_POLL = 4;
+
+    /** A long queue is served in this many parts, so that it cannot grow behind the reads. */
+    private static final int FLUSH_QUEUE_PARTS = 64;
+
     private final int index;
     private final List<ListenerShard> shards;
     private final EventLoop eventLoop;
@@ -35,6 +44,7 @@ final class ListenerShard {
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final LinkedHashSet<ClientConnection> budgetWaiters = new LinkedHashSet<>();
     private final ArrayDeque<ClientConnection> flushQueue = new ArrayDeque<>();
+    private final ArrayDeque<ClientConnection> urgentFlushQueue = new ArrayDeque<>();
     private final Runnable flushTask = this::flushConnections;
 
     private long coarseNanos;
@@ -109,9 +119,12 @@ final class ListenerShard {
         budgetWaiters.remove(connection);
     }
 
-    /** Flushes {@code connection} after the I/O events of this loop iteration. */
+    /**
+     * Flushes {@code connection} after the I/O events of this or a later loop iteration. A connection with several
+     * requests in flight goes first, because the round trip limits its rate.
+     */
     void scheduleFlush(ClientConnection connection) {
-        flushQueue.addLast(connection);
+        (connection.isPipelining() ? urgentFlushQueue : flushQueue).addLast(connection);
         queueFlushTask();
     }
 
@@ -131,7 +144,8 @@ final class ListenerShard {
 
     void close() {
         closed = true;
-        flushConnections();
+        flushFirst(urgentFlushQueue, urgentFlushQueue.size());
+        flushFirst(flushQueue, flushQueue.size());
         List.copyOf(connections).forEach(ClientConnection::close);
         readBuffer.release();
     }
@@ -189,13 +203,22 @@ final class ListenerShard {
     }
 
     private void flushConnections() {
-        flushTaskQueued = false;
-        // Connections that become ready during this pass wait for the next task.
-        for (int count = flushQueue.size(); count > 0; count--) {
-            flushQueue.removeFirst().flush(writer);
-        }
+        flushFirst(urgentFlushQueue, urgentFlushQueue.size());
+        flushFirst(
+                flushQueue, Math.min(flushQueue.size(), MIN_FLUSHES_PER_POLL + flushQueue.size() / FLUSH_QUEUE_PARTS));
         while (!budgetWaiters.isEmpty() && requestBudget.hasCapacity()) {
             budgetWaiters.removeFirst().scheduleFlush();
+        }
+        flushTaskQueued = !urgentFlushQueue.isEmpty() || !flushQueue.isEmpty();
+        if (flushTaskQueued) {
+            // Unlike a task, a timer runs only after the next poll.
+            eventLoop.schedule(0, flushTask);
+        }
+    }
+
+    private void flushFirst(ArrayDeque<ClientConnection> queue, int connectionCount) {
+        for (int index = 0; index < connectionCount; index++) {
+            queue.removeFirst().flush(writer);
         }
     }
 
