@@ -4,6 +4,8 @@ import static io.tierlog.server.network.ScriptedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.io.Worker;
+import io.tierlog.common.security.ClusterSecret;
+import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.server.network.ScriptedServer.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -266,6 +268,53 @@ class KafkaListenerTest {
         assertClosed(connect());
         request.respond(SMALL);
         readResponse(waiting, 1);
+    }
+
+    @Test
+    void acceptsALargeFrameOnlyAfterTheLogin() throws Exception {
+        requireAuthentication(Duration.ofMinutes(10));
+        Socket anonymous = connect();
+        sendBytes(anonymous, Arrays.copyOf(encodeFrame(PRODUCE, 1, new byte[FrameReader.SMALL_FRAME_BYTES]), 10));
+        assertClosed(anonymous);
+        Socket authenticated = connect();
+        logIn(authenticated);
+        sendBytes(authenticated, encodeFrame(PRODUCE, 2, new byte[100_000]));
+        server.takeRequest().respond(SMALL);
+        readResponse(authenticated, 2);
+    }
+
+    @Test
+    void limitsTheUnauthenticatedConnectionsOfAShard() throws Exception {
+        requireAuthentication(Duration.ofHours(1));
+        Socket first = connectToFirstShard();
+        assertClosed(connectToFirstShard());
+        logIn(first);
+        logIn(connect());
+    }
+
+    @Test
+    void closesAConnectionThatDoesNotLogInWithinTheTimeout() throws Exception {
+        requireAuthentication(Duration.ofSeconds(1));
+        assertClosed(connect());
+    }
+
+    /** Restarts the server with authentication, and a limit of one unauthenticated connection for each shard. */
+    private void requireAuthentication(Duration timeout) throws IOException {
+        server.close();
+        AccessPolicy policy = new AccessPolicy(new ClusterSecret("s".repeat(32)), List.of());
+        server = new ScriptedServer(
+                createConfig(Duration.ofMinutes(10)), new ListenerSecurity(null, policy, 1, timeout));
+    }
+
+    private void logIn(Socket socket) throws Exception {
+        sendBytes(socket, encodeFrame(OTHER, 1, SMALL));
+        Request request = server.takeRequest();
+        request.runOnShard(connection -> {
+            connection.getSession().completeLogin("alice");
+            connection.markAuthenticated();
+        });
+        request.respond(SMALL);
+        readResponse(socket, 1);
     }
 
     private static ListenerConfig createConfig(Duration idleTimeout) {

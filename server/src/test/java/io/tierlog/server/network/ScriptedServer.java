@@ -88,6 +88,10 @@ final class ScriptedServer implements AutoCloseable {
     private final KafkaListener listener;
 
     ScriptedServer(ListenerConfig config) throws IOException {
+        this(config, ListenerSecurity.DISABLED);
+    }
+
+    ScriptedServer(ListenerConfig config, ListenerSecurity security) throws IOException {
         NodeEnvironment real = system.getEnvironment();
         NodeEnvironment environment = new NodeEnvironment(
                 real.clock(),
@@ -105,7 +109,7 @@ final class ScriptedServer implements AutoCloseable {
             shards.add(new KafkaListener.Shard(
                     loops.get(index), (connection, frame) -> new Request(shardIndex, connection, frame)));
         }
-        listener = listenOnFreePort(environment, config, shards);
+        listener = listenOnFreePort(environment, config, security, shards);
     }
 
     static void waitUntil(BooleanSupplier condition) {
@@ -154,13 +158,17 @@ final class ScriptedServer implements AutoCloseable {
     }
 
     private static KafkaListener listenOnFreePort(
-            NodeEnvironment environment, ListenerConfig config, List<KafkaListener.Shard> shards) throws IOException {
+            NodeEnvironment environment,
+            ListenerConfig config,
+            ListenerSecurity security,
+            List<KafkaListener.Shard> shards)
+            throws IOException {
         for (int attempt = 0; ; attempt++) {
             try {
                 return KafkaListener.start(
                         environment,
                         config,
-                        ListenerSecurity.DISABLED,
+                        security,
                         new Endpoint("127.0.0.1", ThreadLocalRandom.current().nextInt(5000, 9000)),
                         shards);
             } catch (IOException e) {
