@@ -22,8 +22,15 @@ final class KafkaCluster implements Cluster {
     /** Kafka's brokers and controllers share one range of node ids, and one range of ports here. */
     private static final int CONTROLLER_ID_BASE = 100;
 
-    private static final List<String> BROKER_JVM_OPTIONS =
-            List.of("-Xms4g", "-Xmx4g", "-Xmn2560m", "-XX:+AlwaysPreTouch");
+    private static final List<String> BROKER_JVM_OPTIONS = List.of(
+            "-Xms4g",
+            "-Xmx4g",
+            "-Xmn2560m",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseTransparentHugePages",
+            "-XX:+PerfDisableSharedMem",
+            // By default, each of the first 15 collections copies the start-up objects, in pauses of 35 to 60 ms.
+            "-XX:MaxTenuringThreshold=1");
     private static final List<String> CONTROLLER_JVM_OPTIONS = List.of("-Xms256m", "-Xmx1g");
 
     private final Workspace workspace;
