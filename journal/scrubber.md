@@ -27,3 +27,7 @@ committed ones. Readers, cached footers and late writes then stay correct.
 
 The cost is that the encoder needs the producer state at the segment's end, which the local file lacks. It comes from the object's own
 footer, or from the uploader's memory. If both are gone, the scrubber reports the object and the local copy is kept.
+
+Wrong guess: the three loops never meet at one object. A pass's first failed read reports the damage, which starts the recheck loop on
+the same object, and both repaired it. The bytes were right, but the upload was doubled and a system test counted three repairs for two
+objects. Checks of one key now run in sequence.

@@ -42,6 +42,19 @@ class ScrubberTest {
         assertThat(bucket.getOpenUploads()).isEmpty();
     }
 
+    /** The pass's report starts a recheck of the damage while the slow repair is still running. */
+    @Test
+    void repairsAnObjectOnceWhenTwoChecksFindItsDamage() {
+        uploadSegments(FAST_CONFIG, 1, 30);
+        fixture.simulation.runFor(SEVERAL_PASSES);
+        fixture.store.setUploadBytesPerSecond(500);
+
+        damageObject(getKey(0), Damage.CHUNK);
+        fixture.simulation.runFor(Duration.ofMinutes(3));
+
+        assertThat(fixture.leader.getMetric("scrub_repaired_objects_total")).isEqualTo(1);
+    }
+
     @Test
     void repairsAChunkAfterARestartFromTheStoredFooter() {
         uploadSegments(FAST_CONFIG, 3, 30);

@@ -12,6 +12,7 @@ import io.tierlog.tiering.resource.ReplicaContext;
 import io.tierlog.tiering.resource.StoreHealth;
 import io.tierlog.tiering.upload.ObjectRepair;
 import io.tierlog.tiering.verify.SegmentCheck;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,7 +41,15 @@ final class ObjectCheck {
     private final ReplicaContext replica;
     private final ReadPacer pacer;
 
-    ObjectCheck(Scrubber scrubber, ReplicaContext replica, ReadPacer pacer) {
+    /** The last started check of each key that is being checked; shared by the instances of one replica. */
+    private final Map<String, CompletableFuture<Progress>> runningChecks;
+
+    ObjectCheck(
+            Scrubber scrubber,
+            ReplicaContext replica,
+            ReadPacer pacer,
+            Map<String, CompletableFuture<Progress>> runningChecks) {
+        this.runningChecks = runningChecks;
         this.scrubber = scrubber;
         this.replica = replica;
         this.pacer = pacer;
@@ -62,9 +71,19 @@ final class ObjectCheck {
                     return entry.get().commitTimeMs() > maxCommitTimeMs
                             ? CompletableFuture.completedFuture(new Progress(
                                     offset, OptionalLong.of(entry.get().commitTimeMs())))
-                            : checkEntry(chain.formatSegmentKey(entry.get()), entry.get());
+                            : enqueueCheck(chain.formatSegmentKey(entry.get()), entry.get());
                 })
                 .exceptionallyCompose(error -> skipUnlessTransient(error, limitOffset));
+    }
+
+    /** Checks of one object run in sequence, so that two of them never repair the same damage. */
+    private CompletableFuture<Progress> enqueueCheck(String key, RemoteSegment entry) {
+        CompletableFuture<Progress> previous = runningChecks.get(key);
+        CompletableFuture<Progress> check = previous == null
+                ? checkEntry(key, entry)
+                : previous.handle((_, _) -> key).thenCompose(_ -> checkEntry(key, entry));
+        runningChecks.put(key, check);
+        return check.whenComplete((_, _) -> runningChecks.remove(key, check));
     }
 
     private CompletableFuture<Progress> checkEntry(String key, RemoteSegment entry) {

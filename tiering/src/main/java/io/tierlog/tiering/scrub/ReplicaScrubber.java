@@ -41,8 +41,9 @@ public final class ReplicaScrubber {
     public ReplicaScrubber(Scrubber scrubber, ReplicaContext replica) {
         this.scrubber = scrubber;
         this.replica = replica;
-        this.newObjectCheck = new ObjectCheck(scrubber, replica, scrubber.newObjectPacer);
-        this.oldObjectCheck = new ObjectCheck(scrubber, replica, scrubber.oldObjectPacer);
+        Map<String, CompletableFuture<ObjectCheck.Progress>> runningChecks = new HashMap<>();
+        this.newObjectCheck = new ObjectCheck(scrubber, replica, scrubber.newObjectPacer, runningChecks);
+        this.oldObjectCheck = new ObjectCheck(scrubber, replica, scrubber.oldObjectPacer, runningChecks);
         this.nextRemotePassNanos = computeDeadlineNanos(scrubber.config.getCheckDelay());
         this.nextLocalPassNanos = nextRemotePassNanos;
     }
