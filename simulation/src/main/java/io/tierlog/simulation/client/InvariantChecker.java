@@ -8,6 +8,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.simulatedio.SimulatedBucket;
+import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.tiering.format.ObjectKeys;
@@ -165,11 +166,13 @@ public final class InvariantChecker {
     }
 
     private void checkReplicas(Observation observation, Partition partition) {
-        for (int brokerId : partition.state().replicas()) {
-            ReplicaLog log = cluster.getBroker(brokerId).findLog(observation.history.getPartitionId());
+        // A leader that a reassignment has removed still commits until it learns of that.
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            int brokerId = broker.getBrokerId();
+            ReplicaLog log = broker.findLog(observation.history.getPartitionId());
             if (log != null) {
                 observation.committedOffset = Math.max(observation.committedOffset, log.getHighWatermark());
-                if (log.getStartOffset() > partition.remoteLog().endOffset()) {
+                if (partition.state().replicas().contains(brokerId) && log.getStartOffset() > partition.remoteLog().endOffset()) {
                     observation.history.checkCondition(
                             false,
                             "Publish, then delete: brokerId=%d has startOffset=%d above remoteEndOffset=%d",
