@@ -41,6 +41,11 @@ that had just been replaced.
   are fenced.
 - The first version of that delay lived only in memory. The seeded test found that after a reload the silent member ran into its
   rebalance timeout. The flag is now stored.
+- **A dead member outlived its session.** Every load gave each member a whole session, as Kafka does. In the
+  [history check](history-check.md), with a failover every 20 to 40 s, two dead members kept their partitions for more than five
+  minutes. A KIP-848 member's idle time is now stored after each 3 s without a heartbeat, and a load continues from it. A shorter
+  session was rejected: a stock client waits 30 s for a frozen coordinator. So was a stored deadline, which would expire live
+  members after an outage. Classic sessions still restart, since the coordinator does not know their heartbeat interval.
 - Offset expiry restarted with each load, because a group without members took its creation time from the load.
 - `COORDINATOR_LOAD_IN_PROGRESS` looked right for every request during a load. Clients do not expect it for Heartbeat and SyncGroup,
   which now get success and `REBALANCE_IN_PROGRESS`.

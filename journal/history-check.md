@@ -18,6 +18,7 @@ are evicted after 1 s, 4 MiB segments that stay local for 60 s, 20 s retention, 
 | 3 live consumers, 3 that replay random ranges, 3 that seek to just after the newest acknowledgement | Two of each three have a rack, and so read from followers. All have `auto.offset.reset=none` and `check.crcs` |
 | 2 groups (classic and KIP-848), each with a member that keeps rejoining | Each commit carries a unique id as its metadata |
 | Admin clients | All six kinds of ListOffsets, DeleteRecords, committed offsets |
+| On a secured cluster, 3 clients of a user who has only Describe | They write, read and delete, also at brokers that have just restarted or lost their disk |
 | 1 final consumer | Reads everything after the faults |
 
 Each record has a unique id as its key. Timestamps are out of order, and 1% are a year old. Some values are null, and a few large.
@@ -44,6 +45,8 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 | Timestamp searches agree in both tiers | No record that was visible during the whole call is a better answer | `WRONG_TIMESTAMP_OFFSET` |
 | P4: faults refuse or delay | Every error is retriable and reports no corruption. A commit may also fail because of a rebalance | `NON_RETRIABLE_ERROR` |
 | Acknowledged commits are kept | A fetch returns a commit that was sent, and that no acknowledged or already fetched commit had overwritten | `LOST_COMMIT`, `UNSENT_COMMIT` |
+| A partition has one committing member | No commit is acknowledged that started after another member received the partition, if that member has an acknowledged commit of it | `COMMIT_BY_REPLACED_MEMBER` |
+| Permissions hold during faults | No call without permission succeeds; no user with permission is refused | `UNAUTHORIZED_ACCESS`, `NON_RETRIABLE_ERROR` |
 | A fault costs only time | No producer, live consumer, group or kind of query is without success on a partition for 90 s; live consumers and groups reach the end | `NO_PROGRESS` |
 
 `HistoryCheckerTest` has a history for each kind of violation, and for each uncertain outcome that must be accepted.
@@ -70,9 +73,44 @@ after a timeout: such a request may be applied at any later time, so its reappea
 | `status` reported a corrupt object on an intact bucket | One response was corrupted in transit, and its reader left before the retry | An object is listed only after a second failed read |
 | After a power loss on all nodes, a controller had a snapshot of 0 bytes and discarded its log (seen in its log; the other two kept the quorum) | Ratis does not sync a snapshot that it receives. No kill can show that, and the simulator replaces Ratis | It is synced first: [controller-disk-guards.md](controller-disk-guards.md) |
 | `NO_PROGRESS`, 10 minutes into a run on separate machines: two idempotent producers were stuck for good on one partition each | After a leader was cut off, a retry was older than the five batches that a broker remembers | It gets `DUPLICATE_SEQUENCE_NUMBER`: [producer-state.md](producer-state.md) |
+| `NO_PROGRESS` in the 30-minute run: partitions of the KIP-848 group were unread for up to 344 s | Two members had closed while no coordinator was reachable. Each failover, one every 20 to 40 s, restarted their 45 s sessions | The idle time is stored: [group-coordinator.md](group-coordinator.md) |
+| With one certificate per node, `--node-config` reached only that node | It trusted only the node's own certificate, and the tests shared one | It trusts `tls.ca.file` |
+
+A false alarm: the first run of `COMMIT_BY_REPLACED_MEMBER` reported 3,040 commits. A KIP-848 consumer's `assignment()` lists a
+revoked partition until the next poll, so the recorder resumed it and kept committing it. The coordinator accepts any partition
+from a member with the current epoch. The recorder now follows the rebalance listener; the check is unchanged.
 
 A wrong guess: the embedded store cannot serve other machines through the fault proxy. It has no authentication and answers 403 to
 a host name other than loopback, so runs on separate machines use MinIO with credentials.
+
+## Runs on separate machines
+
+Nine VMs with AMD EPYC cores: three controllers (2 cores each), four brokers in four racks (4), MinIO behind the fault proxy (4) and
+the recorder (8), at 5,000 records/s. A random fault started about 7 s after the last one had ended, and lasted 1 to 14 s. A power
+loss dropped every unsynced write. After an outage the store kept failing about a quarter of its requests, corrupted responses
+included. A disk was erased or rolled back only while all ISRs and the quorum were complete.
+
+| | Plaintext, `95bade6` | TLS, SCRAM and ACLs, `a21d7a3` |
+|---|---|---|
+| Load | 1,839 s | 375 s |
+| Power losses: all seven nodes, one node | 17, 19 | 8, 0 |
+| Network partitions: two-way, one-way | 25, 16 | 0, 2 |
+| Pauses; store outages | 12; 10 | 6; 4 |
+| Erased disks: brokers, controllers | 9, 4 | 0, 0 |
+| Rolled-back disks: brokers, controllers | 5, 3 | 2, 1 |
+| Leader epoch changes in the logs | 852 | 203 |
+| Records acknowledged with `acks=all` | 8,202,366 | 1,672,776 |
+| Records read; from the store | 93.9 million; 36.6 million | 16.0 million; 4.2 million |
+| Acknowledged commits | 247,252 | 40,131 |
+| `acks=1` records that were acknowledged and then truncated, as the guarantees allow | 22,285 | 9 |
+| Refused calls without permission | | 5,745 |
+| Longest stall: groups, every other client | 344 s, 30 s | 64 s, 27 s |
+| Violations | 34, all `NO_PROGRESS` | 0 |
+
+After the first run, `verify` found no damage in 5,255 segments and no unknown object. Both runs precede the fix of the sessions.
+
+The fault script twice skipped erasures without a failure: first its test for complete ISRs matched the text `0 under-replicated`, and
+then it discarded a success that followed a retry. Count the faults from the nodes' logs, not from the schedule.
 
 ## Order of system calls
 

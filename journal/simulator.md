@@ -39,6 +39,21 @@ Wrong guesses: several seeds that never finished looked like starved cold reads.
 dropped its session at every redirect to a follower. Twenty-three others were responses that arrived after the checker had
 accepted the loss of a tail.
 
+## 100,000 seeds
+
+Seeds 1 to 100,000 take 14 minutes on two VMs with 8 AMD EPYC cores each, or 0.13 CPU-seconds per seed. A change of the code
+changes what a seed does, so each pass was a new sample.
+
+| Pass | Failed seeds | Cause | Fix |
+|---|---|---|---|
+| 1 (`95bade6`) | 29,143 and 63,250 | A shortened spare WAL file lay beyond the search for later frames. A much later start reached it and reported damage, just when another replica was erased. Replacing the file before its use had been too late | Replace every short file after a recovery without damage |
+| 1 | 68,803 | A leader withdrew because its damaged segment blocked an eligible follower, which "has every committed record". That follower was rolled back, so no eligible replica remained and the partition became read-only | Withdraw only if the blocked offset is not known to be committed |
+| 1 | 16,121 and 28,423 | The checker: retention dropped a recovery gap from the metadata while a correct response across it was in flight | It remembers every gap |
+| 2 (`519c52f`) | 1,173 | The reassignment away and back, above | A leader epoch starts when a replica is removed |
+| 3 (with that fix) | 56,817 | The checker: it ignored the high watermark of a leader that a reassignment had just removed | It reads every broker's |
+
+Each seed of passes 1 and 3 passes with its fix applied to the code on which it failed.
+
 ## Planted bugs
 
 Each was applied alone, and seeds were run from 0 on until one failed. Seeds run in parallel, so the failing seed is among the
