@@ -35,6 +35,7 @@ final class Verification {
 
     private final OperatorClient client;
     private final List<Endpoint> brokers;
+    private final boolean metadataConfirmed;
     private final Consumer<String> messageSink;
     private final List<DamageEntry> damage = new ArrayList<>();
     private final List<GapEntry> gaps = new ArrayList<>();
@@ -45,6 +46,7 @@ final class Verification {
     Verification(OperatorClient client, ClusterDescription cluster, Consumer<String> messageSink) {
         this.client = client;
         this.messageSink = messageSink;
+        this.metadataConfirmed = cluster.controllerReachable();
         this.brokers = cluster.brokers().stream()
                 .filter(broker -> broker.status() == BrokerRegistration.Status.ACTIVE)
                 .map(ClusterDescription.BrokerEntry::address)
@@ -60,6 +62,9 @@ final class Verification {
         topics.forEach(topic ->
                 IntStream.range(0, topic.partitions().size()).forEach(index -> tasks.add(new Task(topic, index))));
         int partitionCount = tasks.size();
+        // Only metadata that the controller has confirmed proves that a partition has no remote history.
+        tasks.removeIf(task -> metadataConfirmed
+                && task.topic().partitions().get(task.partitionIndex()).remoteEndOffset() == 0);
         ParallelCalls.applyToAll(
                 IntStream.range(0, REQUESTS_PER_BROKER * brokers.size()).boxed().toList(), brokerIndex -> {
                     for (Task task = tasks.poll(); task != null; task = tasks.poll()) {

@@ -172,7 +172,8 @@ public final class InvariantChecker {
             ReplicaLog log = broker.findLog(observation.history.getPartitionId());
             if (log != null) {
                 observation.committedOffset = Math.max(observation.committedOffset, log.getHighWatermark());
-                if (partition.state().replicas().contains(brokerId) && log.getStartOffset() > partition.remoteLog().endOffset()) {
+                if (partition.state().replicas().contains(brokerId)
+                        && log.getStartOffset() > partition.remoteLog().endOffset()) {
                     observation.history.checkCondition(
                             false,
                             "Publish, then delete: brokerId=%d has startOffset=%d above remoteEndOffset=%d",
