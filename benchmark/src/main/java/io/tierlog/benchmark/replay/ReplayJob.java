@@ -5,6 +5,11 @@ import io.tierlog.benchmark.verify.Violations;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -23,9 +28,14 @@ final class ReplayJob implements Runnable {
     private final TopicPartition partition;
     private final long endOffset;
     private final double bytesPerSecond;
+    private final boolean lookups;
     private final Violations violations;
+    private final AtomicLong lookupCount = new AtomicLong();
     private final AtomicLong byteCount = new AtomicLong();
     private long nextOffset;
+    /** No record has a higher timestamp. */
+    private long maxTimestamp = System.currentTimeMillis();
+
     private volatile boolean stopped;
 
     ReplayJob(
@@ -34,17 +44,23 @@ final class ReplayJob implements Runnable {
             long firstOffset,
             long endOffset,
             double bytesPerSecond,
+            boolean lookups,
             Violations violations) {
         this.live = live;
         this.partition = partition;
         this.nextOffset = firstOffset;
         this.endOffset = endOffset;
         this.bytesPerSecond = bytesPerSecond;
+        this.lookups = lookups;
         this.violations = violations;
     }
 
     long getByteCount() {
         return byteCount.get();
+    }
+
+    long getLookupCount() {
+        return lookupCount.get();
     }
 
     void requestStop() {
@@ -56,11 +72,14 @@ final class ReplayJob implements Runnable {
         try (KafkaConsumer<ByteBuffer, ByteBuffer> consumer = live.createConsumer()) {
             consumer.assign(List.of(partition));
             consumer.seek(partition, nextOffset);
+            long minTimestamp = lookups ? Objects.requireNonNull(findOffset(consumer, 0)).timestamp() : 0;
             long dueNanos = System.nanoTime();
             while (!stopped) {
                 long polledBytes = verifyRecords(consumer.poll(POLL_TIMEOUT));
                 byteCount.addAndGet(polledBytes);
-                if (nextOffset >= endOffset) {
+                if (lookups && polledBytes > 0) {
+                    seekToRandomTime(consumer, minTimestamp);
+                } else if (nextOffset >= endOffset) {
                     nextOffset = 0;
                     consumer.seek(partition, 0);
                 }
@@ -70,6 +89,28 @@ final class ReplayJob implements Runnable {
                 LockSupport.parkNanos(dueNanos - nowNanos);
             }
         }
+    }
+
+    private void seekToRandomTime(KafkaConsumer<?, ?> consumer, long minTimestamp) {
+        while (!stopped) {
+            long timestamp = ThreadLocalRandom.current().nextLong(minTimestamp, maxTimestamp + 1);
+            OffsetAndTimestamp match = findOffset(consumer, timestamp);
+            if (match == null) {
+                maxTimestamp = timestamp - 1;
+                continue;
+            }
+            if (match.timestamp() < timestamp) {
+                violations.add("The look-up of timestamp=%d in partition=%s returned %s".formatted(timestamp, partition, match));
+            }
+            lookupCount.incrementAndGet();
+            nextOffset = match.offset();
+            consumer.seek(partition, nextOffset);
+            return;
+        }
+    }
+
+    private @Nullable OffsetAndTimestamp findOffset(KafkaConsumer<?, ?> consumer, long timestamp) {
+        return consumer.offsetsForTimes(Map.of(partition, timestamp)).get(partition);
     }
 
     private long verifyRecords(ConsumerRecords<ByteBuffer, ByteBuffer> records) {

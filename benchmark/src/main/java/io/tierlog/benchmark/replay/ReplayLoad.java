@@ -17,6 +17,7 @@ public final class ReplayLoad implements AutoCloseable {
     private final List<ReplayJob> jobs = new ArrayList<>();
     private final List<Thread> threads = new ArrayList<>();
     private long[] initialByteCounts = {};
+    private long initialLookupCount;
     private long measurementStartNanos;
 
     private ReplayLoad() {}
@@ -46,6 +47,7 @@ public final class ReplayLoad implements AutoCloseable {
                     endOffset * index / jobCount,
                     endOffset,
                     config.getJobBytesPerSecond(live),
+ config.lookups,
                     violations);
             threads.add(violations.startThread("replay-job-" + jobs.size(), job));
             jobs.add(job);
@@ -55,6 +57,7 @@ public final class ReplayLoad implements AutoCloseable {
     /** Restarts the period that {@link #getResult} covers. */
     public void beginMeasurement() {
         initialByteCounts = jobs.stream().mapToLong(ReplayJob::getByteCount).toArray();
+        initialLookupCount = countLookups();
         measurementStartNanos = System.nanoTime();
     }
 
@@ -67,7 +70,11 @@ public final class ReplayLoad implements AutoCloseable {
                 .summaryStatistics();
         double elapsedMicros = (System.nanoTime() - measurementStartNanos) / 1e3;
         return new ReplayResult(
-                jobs.size(), bytes.getSum() / elapsedMicros, bytes.getMin() / elapsedMicros, violations.getMessages());
+                jobs.size(), bytes.getSum() / elapsedMicros, bytes.getMin() / elapsedMicros, (countLookups() - initialLookupCount) * 1e6 / elapsedMicros, violations.getMessages());
+    }
+
+    private long countLookups() {
+        return jobs.stream().mapToLong(ReplayJob::getLookupCount).sum();
     }
 
     @Override

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
  * @param violations why the run is void; empty if every record was verified
  */
 public record ReplayResult(
-        int jobCount, double megabytesPerSecond, double slowestJobMegabytesPerSecond, List<String> violations) {
-    public static final ReplayResult NONE = new ReplayResult(0, 0, 0, List.of());
+        int jobCount, double megabytesPerSecond, double slowestJobMegabytesPerSecond, double lookupsPerSecond, List<String> violations) {
+    public static final ReplayResult NONE = new ReplayResult(0, 0, 0, 0, List.of());
 
     public ReplayResult mergeWith(ReplayResult other) {
         if (jobCount == 0 || other.jobCount == 0) {
@@ -20,6 +20,7 @@ public record ReplayResult(
                 jobCount + other.jobCount,
                 megabytesPerSecond + other.megabytesPerSecond,
                 Math.min(slowestJobMegabytesPerSecond, other.slowestJobMegabytesPerSecond),
+                lookupsPerSecond + other.lookupsPerSecond,
                 Stream.concat(violations.stream(), other.violations.stream()).toList());
     }
 }

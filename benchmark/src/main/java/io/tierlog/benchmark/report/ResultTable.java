@@ -100,6 +100,9 @@ public final class ResultTable {
             metrics.put("replay MB/s", step.replay().megabytesPerSecond());
             metrics.put("slowest job MB/s", step.replay().slowestJobMegabytesPerSecond());
         }
+        if (step.replay().lookupsPerSecond() > 0) {
+            metrics.put("look-ups/s", step.replay().lookupsPerSecond());
+        }
         metrics.putAll(step.clusterMetrics());
         return metrics;
     }
