@@ -12,6 +12,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
@@ -107,6 +112,18 @@ record RawClient(Endpoint address) {
                 .build(LIST_OFFSETS_VERSION);
         var response = (ListOffsetsResponseData) sendRequest(request).data();
         return response.topics().getFirst().partitions().getFirst();
+    }
+
+    EpochEndOffset findEpochEnd(TopicPartition partition, int epoch) throws IOException {
+        var data = new OffsetForLeaderEpochRequestData();
+        data.topics().add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                .setTopic(partition.topic())
+                .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                        .setPartition(partition.partition())
+                        .setLeaderEpoch(epoch))));
+        var request = new OffsetsForLeaderEpochRequest(data, ApiKeys.OFFSET_FOR_LEADER_EPOCH.latestVersion());
+        var response = (OffsetForLeaderEpochResponseData) sendRequest(request).data();
+        return response.topics().find(partition.topic()).partitions().getFirst();
     }
 
     InitProducerIdResponseData initializeProducer() throws IOException {
