@@ -28,7 +28,9 @@ public final class ReplayConfig {
             description = "A history that exists is reused. Default: the live topic's name plus -history.")
     private @Nullable String topic;
 
-    @Option(names = "--replay-look-ups", description = "Each job looks up a random timestamp before each batch of records.")
+    @Option(
+            names = "--replay-look-ups",
+            description = "Each job looks up a random timestamp before each batch of records.")
     boolean lookups;
 
     public ReplayConfig setJobCount(int jobCount) {

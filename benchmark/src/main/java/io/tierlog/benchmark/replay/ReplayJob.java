@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** A stock Java consumer that loops over one partition of the history and verifies each record, on its own thread. */
 final class ReplayJob implements Runnable {
@@ -72,7 +72,8 @@ final class ReplayJob implements Runnable {
         try (KafkaConsumer<ByteBuffer, ByteBuffer> consumer = live.createConsumer()) {
             consumer.assign(List.of(partition));
             consumer.seek(partition, nextOffset);
-            long minTimestamp = lookups ? Objects.requireNonNull(findOffset(consumer, 0)).timestamp() : 0;
+            long minTimestamp =
+                    lookups ? Objects.requireNonNull(findOffset(consumer, 0)).timestamp() : 0;
             long dueNanos = System.nanoTime();
             while (!stopped) {
                 long polledBytes = verifyRecords(consumer.poll(POLL_TIMEOUT));
@@ -100,7 +101,8 @@ final class ReplayJob implements Runnable {
                 continue;
             }
             if (match.timestamp() < timestamp) {
-                violations.add("The look-up of timestamp=%d in partition=%s returned %s".formatted(timestamp, partition, match));
+                violations.add("The look-up of timestamp=%d in partition=%s returned %s"
+                        .formatted(timestamp, partition, match));
             }
             lookupCount.incrementAndGet();
             nextOffset = match.offset();

@@ -47,7 +47,7 @@ public final class ReplayLoad implements AutoCloseable {
                     endOffset * index / jobCount,
                     endOffset,
                     config.getJobBytesPerSecond(live),
- config.lookups,
+                    config.lookups,
                     violations);
             threads.add(violations.startThread("replay-job-" + jobs.size(), job));
             jobs.add(job);
@@ -70,7 +70,11 @@ public final class ReplayLoad implements AutoCloseable {
                 .summaryStatistics();
         double elapsedMicros = (System.nanoTime() - measurementStartNanos) / 1e3;
         return new ReplayResult(
-                jobs.size(), bytes.getSum() / elapsedMicros, bytes.getMin() / elapsedMicros, (countLookups() - initialLookupCount) * 1e6 / elapsedMicros, violations.getMessages());
+                jobs.size(),
+                bytes.getSum() / elapsedMicros,
+                bytes.getMin() / elapsedMicros,
+                (countLookups() - initialLookupCount) * 1e6 / elapsedMicros,
+                violations.getMessages());
     }
 
     private long countLookups() {

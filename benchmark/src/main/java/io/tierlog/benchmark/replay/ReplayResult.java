@@ -9,7 +9,11 @@ import java.util.stream.Stream;
  * @param violations why the run is void; empty if every record was verified
  */
 public record ReplayResult(
-        int jobCount, double megabytesPerSecond, double slowestJobMegabytesPerSecond, double lookupsPerSecond, List<String> violations) {
+        int jobCount,
+        double megabytesPerSecond,
+        double slowestJobMegabytesPerSecond,
+        double lookupsPerSecond,
+        List<String> violations) {
     public static final ReplayResult NONE = new ReplayResult(0, 0, 0, 0, List.of());
 
     public ReplayResult mergeWith(ReplayResult other) {

@@ -37,7 +37,7 @@ import picocli.CommandLine.Spec;
 public final class CatalogBenchmark implements Callable<Integer> {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
-    /** The pause after each probe request. It keeps the metadata log several times busier than 45 brokers do. */
+    /** The pause after each probe request. */
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(2);
 
     @CommandLine.Option(

@@ -26,15 +26,19 @@ class RebuildTest extends ScenarioFixture {
         produceAsLeader(brokers[1]);
         int lastEpoch = view.describePartition(PARTITION).leaderEpoch();
         List<EpochEndOffset> expectedEpochEnds = listEpochEnds(lastEpoch);
-        assertThat(expectedEpochEnds.stream().map(EpochEndOffset::endOffset)).contains(remoteEndOffset, history.getEndOffset(PARTITION));
+        assertThat(expectedEpochEnds.stream().map(EpochEndOffset::endOffset))
+                .contains(remoteEndOffset, history.getEndOffset(PARTITION));
 
         cluster.eraseNodes(brokers[2]);
         restoreCluster();
         moveLeadership(TOPIC, brokers[2]);
 
         // The other replicas could have sent the uploaded segments too.
-        assertThat(view.describeReplica(brokers[0], PARTITION).localStartOffset()).isZero();
-        assertThat(view.describeReplica(brokers[2], PARTITION).localStartOffset()).isPositive().isEqualTo(remoteEndOffset);
+        assertThat(view.describeReplica(brokers[0], PARTITION).localStartOffset())
+                .isZero();
+        assertThat(view.describeReplica(brokers[2], PARTITION).localStartOffset())
+                .isPositive()
+                .isEqualTo(remoteEndOffset);
         assertThat(listEpochEnds(lastEpoch)).isEqualTo(expectedEpochEnds);
         verifyHistory();
     }
@@ -48,7 +52,8 @@ class RebuildTest extends ScenarioFixture {
         List<EpochEndOffset> epochEnds = new ArrayList<>();
         while (epochEnds.size() <= lastEpoch) {
             epochEnds.add(ClusterView.waitForValue("the leader answers OffsetForLeaderEpoch", () -> {
-                EpochEndOffset epochEnd = view.createRawClient(view.findLeader(PARTITION)).findEpochEnd(PARTITION, epochEnds.size());
+                EpochEndOffset epochEnd =
+                        view.createRawClient(view.findLeader(PARTITION)).findEpochEnd(PARTITION, epochEnds.size());
                 return RawClient.checkSuccessOrRetriable(epochEnd.errorCode()) ? epochEnd : null;
             }));
         }
