@@ -19,7 +19,8 @@ import java.time.Duration;
  * @param minSpareFileBytes the size from which the file of a deleted segment is kept for reuse
  * @param maxSpareBytes the limit of those files and of their parts that are not yet overwritten, for all shards together
  * @param flushDelay the time, or at most twice that, after which cached batches are written to segment files even if the cache has space
- * @param checkpointInterval the time after which a WAL with any change is checkpointed, and a spare file is deleted
+ * @param checkpointInterval the time after which a WAL with any change is checkpointed
+ * @param spareExpiration the time after which a spare file that no segment has reused is deleted
  * @param producerExpiration the cluster time after which an idle producer's state is removed
  * @param maxProducers the number of producers per partition above which the longest idle ones expire early
  */
@@ -37,6 +38,7 @@ public record StorageConfig(
         long maxSpareBytes,
         Duration flushDelay,
         Duration checkpointInterval,
+        Duration spareExpiration,
         Duration producerExpiration,
         int maxProducers) {
     private static final int KIB = 1024;
@@ -64,7 +66,7 @@ public record StorageConfig(
                 shardCount,
                 tailCacheMib * MIB,
                 32 * MIB,
-                Math.max(128L * MIB, 512L * MIB / shardCount),
+                Math.max(128L * MIB, 256L * MIB / shardCount),
                 128 * KIB,
                 2 * MIB,
                 128 * KIB,
@@ -72,6 +74,7 @@ public record StorageConfig(
                 4 * MIB,
                 Long.MAX_VALUE,
                 Duration.ofSeconds(5),
+                Duration.ofSeconds(10),
                 Duration.ofSeconds(60),
                 producerExpiration,
                 250_000);
@@ -92,6 +95,7 @@ public record StorageConfig(
                 KIB,
                 256 * KIB,
                 Duration.ofSeconds(2),
+                Duration.ofSeconds(10),
                 Duration.ofSeconds(10),
                 producerExpiration,
                 250_000);
@@ -154,6 +158,7 @@ public record StorageConfig(
                 maxSpareBytes,
                 flushDelay,
                 checkpointInterval,
+                spareExpiration,
                 producerExpiration,
                 maxProducers);
     }

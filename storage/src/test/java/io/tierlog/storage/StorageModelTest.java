@@ -163,6 +163,7 @@ class StorageModelTest {
                     random.nextInt(100_000),
                     Duration.ofSeconds(2),
                     Duration.ofSeconds(10),
+                    Duration.ofSeconds(10),
                     Duration.ofDays(7),
                     1000);
         }

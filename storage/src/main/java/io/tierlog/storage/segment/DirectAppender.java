@@ -50,7 +50,7 @@ final class DirectAppender implements Closeable {
 
     /** Cuts the file to {@code sizeBytes}, which removes the padding and anything that a truncation left. */
     void truncateFile(long sizeBytes) throws IOException {
-        file.truncate(sizeBytes);
+        SpareFiles.truncateInSteps(file, sizeBytes);
     }
 
     void syncFile() throws IOException {

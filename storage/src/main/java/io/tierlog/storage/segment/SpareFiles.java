@@ -1,6 +1,7 @@
 package io.tierlog.storage.segment;
 
 import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.DiskFile;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
@@ -27,6 +28,8 @@ public final class SpareFiles {
 
     /** Spare blocks take at most this fraction of the file system's free space. */
     private static final int FREE_SPACE_DIVISOR = 4;
+
+    private static final int TRUNCATION_STEP_BYTES = 4 << 20;
 
     private record Spare(Path path, long sizeBytes, long startOffset) {}
 
@@ -56,7 +59,7 @@ public final class SpareFiles {
                 .createCounter("segment_files_reused_total", "New segments that overwrote the file of a deleted one");
     }
 
-    /** Lists the files that the previous process has left, and deletes them after the time that a spare file lasts. */
+    /** Lists the files that the previous process has left, and deletes them after {@code spareExpiration}. */
     public void expireExistingFiles() throws IOException {
         for (String name : disk.listDirectory(directory)) {
             Path path = directory.resolve(name);
@@ -130,6 +133,14 @@ public final class SpareFiles {
         spareBytes.addAndGet(-overwrittenBytes);
     }
 
+    /** Frees blocks a few MiB at a time: a WAL write waits for the discard request that a disk is executing. */
+    static void truncateInSteps(DiskFile file, long sizeBytes) throws IOException {
+        for (long remainingBytes = file.getSize(); remainingBytes > sizeBytes; ) {
+            remainingBytes = Math.max(sizeBytes, remainingBytes - TRUNCATION_STEP_BYTES);
+            file.truncate(remainingBytes);
+        }
+    }
+
     /** The start offsets must differ, so that after a lost write the old batches fail the reader's check of offsets. */
     private synchronized @Nullable Spare takeSpare(SegmentFile file) {
         for (Spare spare : spares) {
@@ -152,12 +163,15 @@ public final class SpareFiles {
     }
 
     private void runAfterExpiration(Runnable task) {
-        timerLoop.execute(() -> timerLoop.schedule(config.checkpointInterval(), task));
+        timerLoop.execute(() -> timerLoop.schedule(config.spareExpiration(), task));
     }
 
     private void deleteSpare(Spare spare) {
         deletionWorker.execute(() -> {
             try {
+                try (DiskFile file = disk.openFile(spare.path(), Disk.Mode.WRITE)) {
+                    truncateInSteps(file, 0);
+                }
                 disk.delete(spare.path());
                 spareBytes.addAndGet(-spare.sizeBytes());
             } catch (IOException e) {
