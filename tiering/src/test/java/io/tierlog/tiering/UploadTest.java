@@ -23,6 +23,28 @@ class UploadTest {
     private final SimulatedObjectStore store = fixture.store;
 
     @Test
+    void sendsOnlyProbesDuringAnOutage() {
+        int partitionCount = 40;
+        TieringFixture fixture = new TieringFixture(1, partitionCount);
+        fixture.store.setOutage(true);
+        for (int partition = 0; partition < partitionCount; partition++) {
+            fixture.writeSegments(partition, 1, 1, 100);
+        }
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        long previousCallCount = fixture.store.getCallCount(Operation.PUT);
+
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(fixture.store.getCallCount(Operation.PUT) - previousCallCount)
+                .isBetween(10L, 41L);
+
+        fixture.store.setOutage(false);
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        for (int partition = 0; partition < partitionCount; partition++) {
+            assertThat(fixture.getRemoteLog(partition).endOffset()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void usesOnePutForSmallSegmentsAndPartsForLargeOnes() {
         fixture.writeSegments(0, 1, 2, 100);
         fixture.writeSegments(1, 1, 40, 500);

@@ -30,6 +30,7 @@ public final class StoreHealth {
     private record Damage(boolean repeated, long detectedNanos) {}
 
     private final Clock clock;
+    private final OutageGate uploadGate;
     private final LongAdder damagedResponseCount;
     private final LinkedHashMap<Location, Damage> damageByLocation = new LinkedHashMap<>();
     private @Nullable Failure lastFailure;
@@ -37,6 +38,7 @@ public final class StoreHealth {
 
     public StoreHealth(Clock clock, Metrics metrics) {
         this.clock = clock;
+        this.uploadGate = new OutageGate(clock);
         this.nextLogNanos = clock.getMonotonicNanos();
         this.damagedResponseCount = metrics.createCounter(
                 "tiering_damaged_responses_total",
@@ -61,6 +63,10 @@ public final class StoreHealth {
     /** Records the outcome of {@code call}, which concerns {@code key}, and returns it. */
     public <T> CompletableFuture<T> observeCall(String key, CompletableFuture<T> call) {
         return call.whenComplete((_, error) -> recordOutcome(key, error));
+    }
+
+    public OutageGate getUploadGate() {
+        return uploadGate;
     }
 
     public synchronized void recordDamage(String key, long position, Throwable error) {
