@@ -44,7 +44,9 @@ public final class Broker {
     private final BrokerTiering tiering;
     private final Worker diskReader;
     private final List<Shard> shards = new ArrayList<>();
-    private final List<LogService> logServices = new ArrayList<>();
+    /** Those of the shards, followed by those of the connection loops. */
+    private final List<ShardLogService> logServices = new ArrayList<>();
+
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     /** Owned by the metadata client's event loop. */
     private boolean registered;
@@ -88,7 +90,13 @@ public final class Broker {
                     shardTiering,
                     config));
         }
-        shards.forEach(shard -> logServices.add(new ShardLogService(shard, shards)));
+        shards.forEach(shard -> logServices.add(new ShardLogService(shard, shard.getLoop(), shards)));
+        if (environment.threads().getProcessorCount() >= 2 * shards.size()) {
+            for (Shard shard : shards) {
+                logServices.add(new ShardLogService(
+                        shard, environment.threads().createEventLoop("connections-" + shard.getIndex()), shards));
+            }
+        }
     }
 
     /** Recovers the data directory, which blocks, and then registers with the controller in the background. */
@@ -120,7 +128,15 @@ public final class Broker {
 
     /** Returns the log service of each shard, in shard order. */
     public List<LogService> getLogServices() {
-        return List.copyOf(logServices);
+        return List.copyOf(logServices.subList(0, shards.size()));
+    }
+
+    /**
+     * Returns the log service of each shard's connection loop, an event loop that owns no partition and can take socket
+     * I/O off the shard. The list is empty unless each of these loops can have a processor of its own.
+     */
+    public List<LogService> getConnectionLoopServices() {
+        return List.copyOf(logServices.subList(shards.size(), logServices.size()));
     }
 
     /** Returns the newest image, which a shard may not have applied yet. */
@@ -167,14 +183,15 @@ public final class Broker {
     private void distributeImage(MetadataImage image, long brokerEpoch) {
         latestImage = image;
         if (registered) {
-            shards.forEach(shard -> shard.getLoop().execute(() -> shard.applyImage(image, brokerEpoch)));
+            logServices.forEach(
+                    service -> service.getEventLoop().execute(() -> service.applyImage(image, brokerEpoch)));
             return;
         }
         registered = true;
-        AtomicInteger remainingShardCount = new AtomicInteger(shards.size());
-        shards.forEach(shard -> shard.getLoop().execute(() -> {
-            shard.applyImage(image, brokerEpoch);
-            if (remainingShardCount.decrementAndGet() == 0) {
+        AtomicInteger remainingLoopCount = new AtomicInteger(logServices.size());
+        logServices.forEach(service -> service.getEventLoop().execute(() -> {
+            service.applyImage(image, brokerEpoch);
+            if (remainingLoopCount.decrementAndGet() == 0) {
                 ready.complete(null);
             }
         }));

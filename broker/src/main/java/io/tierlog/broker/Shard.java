@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,7 @@ final class Shard {
     private final AppendQueue appendQueue;
     private final PendingColdReads coldReads;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
-    private final List<Consumer<MetadataImage>> imageListeners = new CopyOnWriteArrayList<>();
+
     private @Nullable MetadataImage image;
 
     Shard(int index, ShardContext context, ShardTiering tiering, BrokerConfig config) {
@@ -80,10 +78,6 @@ final class Shard {
 
     MetadataImage getImage() {
         return Objects.requireNonNull(image, "The broker has not registered yet");
-    }
-
-    void addImageListener(Consumer<MetadataImage> listener) {
-        imageListeners.add(listener);
     }
 
     Collection<Replica> getReplicas() {
@@ -144,7 +138,6 @@ final class Shard {
                         .forEach(this::deleteReplica);
             }
         }
-        imageListeners.forEach(listener -> listener.accept(newImage));
     }
 
     @SuppressWarnings("ReferenceEquality")

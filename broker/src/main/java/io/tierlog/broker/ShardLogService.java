@@ -14,12 +14,18 @@ import io.tierlog.storage.batch.TimestampRange;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
-/** Routes the calls of one shard's protocol layer to the shards that own the partitions. Owned by the calling shard. */
+/**
+ * Routes the calls of the protocol layer to the shards that own the partitions. Owned by the calling event loop: that of
+ * a shard, or the shard's connection loop.
+ */
 final class ShardLogService implements LogService {
     /** OffsetForLeaderEpoch carries no timeout of its own. */
     private static final int EPOCH_END_TIMEOUT_MS = 5_000;
@@ -27,12 +33,24 @@ final class ShardLogService implements LogService {
     private final Shard shard;
     private final List<ShardLink> links;
     private final BatchValidator validator = new BatchValidator();
+    private final EventLoop loop;
+    private final List<Consumer<MetadataImage>> imageListeners = new CopyOnWriteArrayList<>();
+    private @Nullable MetadataImage image;
 
-    ShardLogService(Shard shard, List<Shard> shards) {
+    ShardLogService(Shard shard, EventLoop loop, List<Shard> shards) {
+        this.loop = loop;
         this.shard = shard;
-        this.links = shards.stream()
-                .map(owner -> ShardLink.connectShards(shard, owner))
-                .toList();
+        this.links =
+                shards.stream().map(owner -> ShardLink.connectLoop(loop, owner)).toList();
+    }
+
+    /** Makes {@code newImage} current, and lets the shard apply it if this is the shard's own loop. */
+    void applyImage(MetadataImage newImage, long brokerEpoch) {
+        image = newImage;
+        if (loop.equals(shard.getLoop())) {
+            shard.applyImage(newImage, brokerEpoch);
+        }
+        imageListeners.forEach(listener -> listener.accept(newImage));
     }
 
     @Override
@@ -42,17 +60,17 @@ final class ShardLogService implements LogService {
 
     @Override
     public EventLoop getEventLoop() {
-        return shard.getLoop();
+        return loop;
     }
 
     @Override
     public MetadataImage getImage() {
-        return shard.getImage();
+        return Objects.requireNonNull(image, "The broker has not registered yet");
     }
 
     @Override
     public void addImageListener(Consumer<MetadataImage> listener) {
-        shard.addImageListener(listener);
+        imageListeners.add(listener);
     }
 
     @Override
@@ -65,7 +83,7 @@ final class ShardLogService implements LogService {
             AppendCallback callback) {
         boolean useLogAppendTime;
         try {
-            Topic topic = shard.getImage().getTopic(partitionId.topicId());
+            Topic topic = getImage().getTopic(partitionId.topicId());
             if (topic == null) {
                 throw new RequestException(
                         Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
@@ -105,7 +123,7 @@ final class ShardLogService implements LogService {
 
     @Override
     public ReadSession openReadSession(String clientKey) {
-        return new ShardedReadSession(shard, links, clientKey);
+        return new ShardedReadSession(shard, loop, links, clientKey);
     }
 
     @Override

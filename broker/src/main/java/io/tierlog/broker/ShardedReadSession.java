@@ -2,6 +2,7 @@ package io.tierlog.broker;
 
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A read session across shards. A fetch runs in rounds: each shard examines its changed partitions, and if their results
- * do not end the fetch, the next change starts another round. Owned by the shard that opened it.
+ * do not end the fetch, the next change starts another round. Owned by the event loop that opened it.
  */
 final class ShardedReadSession implements ReadSession {
     /** Bounds the memory of one response, whatever the client asks for. */
@@ -24,6 +25,7 @@ final class ShardedReadSession implements ReadSession {
     private static final Duration GRACE_PERIOD = Duration.ofMillis(1_500);
 
     private final Shard shard;
+    private final EventLoop loop;
     private final List<PartHandle> parts;
     /** The latest result of each partition in the rounds of the current fetch. */
     private final Map<PartitionId, FetchRound.Entry> entries = new LinkedHashMap<>();
@@ -36,7 +38,8 @@ final class ShardedReadSession implements ReadSession {
     private boolean changed;
     private boolean closed;
 
-    ShardedReadSession(Shard shard, List<ShardLink> links, String clientKey) {
+    ShardedReadSession(Shard shard, EventLoop loop, List<ShardLink> links, String clientKey) {
+        this.loop = loop;
         this.shard = shard;
         this.parts = links.stream().map(link -> new PartHandle(link, clientKey)).toList();
         this.nextRoundNanos = shard.getMonotonicNanos();
@@ -96,9 +99,9 @@ final class ShardedReadSession implements ReadSession {
         roundScheduled = true;
         long delayNanos = nextRoundNanos - shard.getMonotonicNanos();
         if (delayNanos > 0) {
-            shard.getLoop().schedule(delayNanos, this::startRound);
+            loop.schedule(delayNanos, this::startRound);
         } else {
-            shard.getLoop().execute(this::startRound);
+            loop.execute(this::startRound);
         }
     }
 
@@ -285,7 +288,7 @@ final class ShardedReadSession implements ReadSession {
                 long delayNanos = expired
                         ? GRACE_PERIOD.toNanos()
                         : TimeUnit.MILLISECONDS.toNanos(options.maxWaitMs()) - (shard.getMonotonicNanos() - startNanos);
-                timer = shard.getLoop().schedule(Math.max(delayNanos, 0), () -> {
+                timer = loop.schedule(Math.max(delayNanos, 0), () -> {
                     timer = null;
                     graceExpired = expired;
                     expired = true;

@@ -11,7 +11,7 @@ public final class Pacing {
     private static final long MAX_FETCH_INTERVAL_NANOS = 4_000_000;
 
     private int batchCount;
-    private double loadFraction;
+    private volatile double loadFraction;
 
     /** Counts one append of a leader or a follower. */
     void countAppend() {
@@ -28,6 +28,7 @@ public final class Pacing {
         return (long) (loadFraction * MAX_REPLICATION_INTERVAL_NANOS);
     }
 
+    /** Callable from any thread. */
     public long getFetchIntervalNanos() {
         return (long) (loadFraction * MAX_FETCH_INTERVAL_NANOS);
     }

@@ -107,7 +107,11 @@ public final class BrokerProcess implements AutoCloseable {
                 broker.getTiering().getVerifier(),
                 environment.threads().createWorker("administration", 1, Threads.Priority.BACKGROUND));
         try {
-            resources.push(KafkaServer.startListener(services, broker.getLogServices(), createListenerConfig(config)));
+            resources.push(KafkaServer.startListener(
+                    services,
+                    broker.getLogServices(),
+                    broker.getConnectionLoopServices(),
+                    createListenerConfig(broker)));
         } finally {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.push(() -> handOverLeadership(broker));
@@ -144,12 +148,13 @@ public final class BrokerProcess implements AutoCloseable {
         broker.stopGracefully().get(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private static ListenerConfig createListenerConfig(NodeConfig config) {
+    private static ListenerConfig createListenerConfig(Broker broker) {
         int maxConnections = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 ? (int) Math.min(MAX_CONNECTIONS, system.getMaxFileDescriptorCount() * CONNECTION_FILE_FRACTION)
                 : MAX_CONNECTIONS;
         return ListenerConfig.createDefault(
-                config.shardCount(),
+                broker.getLogServices().size()
+                        + broker.getConnectionLoopServices().size(),
                 (long) (PlatformDependent.maxDirectMemory() * CLIENT_MEMORY_FRACTION),
                 maxConnections);
     }

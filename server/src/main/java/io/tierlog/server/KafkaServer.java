@@ -10,20 +10,25 @@ import io.tierlog.server.network.KafkaListener;
 import io.tierlog.server.network.ListenerConfig;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 
 /** Serves the Kafka protocol on top of the log services of a broker. */
 public final class KafkaServer {
     private KafkaServer() {}
 
-    /** Starts listening on the configured address; {@code logServices} is in shard order. */
+    /** Starts listening on the configured address; both lists are in shard order. */
     public static KafkaListener startListener(
-            BrokerServices broker, List<LogService> logServices, ListenerConfig config) throws IOException {
+            BrokerServices broker,
+            List<LogService> logServices,
+            List<LogService> connectionLoopServices,
+            ListenerConfig config)
+            throws IOException {
         GroupCoordinator coordinator = LogServiceShard.startCoordinator(
                 broker.environment(),
                 CoordinatorConfig.createDefault(),
                 broker.config().nodeId(),
                 logServices);
-        List<KafkaListener.Shard> shards = logServices.stream()
+        Function<List<LogService>, List<KafkaListener.Shard>> createShards = services -> services.stream()
                 .map(logService -> new KafkaListener.Shard(
                         logService.getEventLoop(),
                         new RequestDispatcher(new ShardServices(broker, logService), coordinator)))
@@ -33,6 +38,7 @@ public final class KafkaServer {
                 config,
                 broker.security().listener(),
                 broker.config().listenAddress(),
-                shards);
+                createShards.apply(logServices),
+                createShards.apply(connectionLoopServices));
     }
 }

@@ -35,6 +35,7 @@ public final class NettyEventLoop implements EventLoop {
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MILLIS);
         // The first task starts the thread now, so that it cannot inherit the priority of a background thread.
+        execute(ThreadPriorities::applyEventLoopPriority);
         execute(this::scheduleLagProbe);
     }
 

@@ -49,6 +49,7 @@ public final class ClientConnection {
     private final FrameReader frames;
     private final ClientSession session;
     private final ShardAffinity affinity = new ShardAffinity();
+    private final WriteFrequency writeFrequency = new WriteFrequency();
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
 
     private ListenerShard shard;
@@ -121,8 +122,12 @@ public final class ClientConnection {
      */
     public void recordWriteTarget(int shardIndex, boolean expectsResponse) {
         expectsResponses = expectsResponse;
-        if (affinity.recordRequest(shardIndex, shard.getIndex()) && shardState == null && !closed) {
-            migrationTarget = shard.getSibling(shardIndex);
+        writeFrequency.recordRequest(shard.getClock());
+        int loopIndex = shardIndex != NO_SHARD && writeFrequency.isInfrequent()
+                ? shard.getConnectionLoopIndex(shardIndex)
+                : shardIndex;
+        if (affinity.recordRequest(loopIndex, shard.getIndex()) && shardState == null && !closed) {
+            migrationTarget = shard.getSibling(loopIndex);
         }
     }
 
@@ -164,8 +169,8 @@ public final class ClientConnection {
         shard.registerChannel(channel);
     }
 
-    boolean isPipelining() {
-        return exchanges.size() > 1;
+    boolean awaitsSingleAcknowledgement() {
+        return exchanges.size() == 1 && exchanges.getFirst().allowsPipelining();
     }
 
     void scheduleFlush() {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,31 +37,48 @@ public final class KafkaListener implements AutoCloseable {
     private final ListenerMetrics metrics;
     private final ByteBufAllocator allocator;
     private final EventLoop acceptorLoop;
+    private final int shardCount;
+
+    /** The shards, followed by their connection loops. */
     private final List<ListenerShard> shards = new ArrayList<>();
+
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Channel serverChannel = NettyTransport.SERVER_CHANNEL_FACTORY.newChannel();
 
     private KafkaListener(
-            NodeEnvironment environment, ListenerConfig config, ListenerSecurity security, List<Shard> requestShards) {
+            NodeEnvironment environment,
+            ListenerConfig config,
+            ListenerSecurity security,
+            List<Shard> requestShards,
+            List<Shard> connectionLoops) {
         this.config = config;
         this.metrics = ListenerMetrics.register(environment.metrics());
         this.allocator = environment.allocator();
         this.acceptorLoop = environment.threads().createEventLoop("client-acceptor");
-        for (Shard shard : requestShards) {
-            shards.add(new ListenerShard(shards.size(), shards, shard, environment, config, security, metrics));
+        this.shardCount = requestShards.size();
+        for (Shard shard :
+                Stream.concat(requestShards.stream(), connectionLoops.stream()).toList()) {
+            shards.add(new ListenerShard(
+                    shards.size(), shardCount, shards, shard, environment, config, security, metrics));
         }
         environment.metrics().registerGauge("client_connections", "Open client connections", connectionCount::get);
     }
 
-    /** Listens on {@code address}; {@code shards} is in shard order. */
+    /**
+     * Listens on {@code address}.
+     *
+     * @param shards in shard order
+     * @param connectionLoops none, or for each shard the loop to which its infrequent writers move
+     */
     public static KafkaListener start(
             NodeEnvironment environment,
             ListenerConfig config,
             ListenerSecurity security,
             Endpoint address,
-            List<Shard> shards)
+            List<Shard> shards,
+            List<Shard> connectionLoops)
             throws IOException {
-        KafkaListener listener = new KafkaListener(environment, config, security, shards);
+        KafkaListener listener = new KafkaListener(environment, config, security, shards, connectionLoops);
         listener.bind(address);
         return listener;
     }
@@ -117,7 +135,7 @@ public final class KafkaListener implements AutoCloseable {
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
             channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
             ListenerShard shard = shards.get(nextShardIndex);
-            nextShardIndex = (nextShardIndex + 1) % shards.size();
+            nextShardIndex = (nextShardIndex + 1) % shardCount;
             new ClientConnection(channel, (InetSocketAddress) channel.remoteAddress(), shard).register();
         }
 

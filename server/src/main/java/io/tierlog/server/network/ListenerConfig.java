@@ -4,7 +4,7 @@ import io.tierlog.metadata.TopicConfig;
 import java.time.Duration;
 
 /**
- * The limits of the client listener. The limits on bytes that name no connection apply to each shard.
+ * The limits of the client listener. The limits on bytes that name no connection apply to each event loop.
  *
  * @param maxConnections further connections are closed at once
  * @param maxProduceFrameBytes a larger Produce request closes the connection
@@ -30,9 +30,9 @@ public record ListenerConfig(
         Duration stallTimeout,
         Duration idleTimeout) {
 
-    /** Returns the limits for a process that may use {@code memoryBytes} for client buffers on all shards together. */
-    public static ListenerConfig createDefault(int shardCount, long memoryBytes, int maxConnections) {
-        long budgetBytes = memoryBytes / shardCount / 2;
+    /** Returns the limits for a process that may use {@code memoryBytes} for client buffers on all event loops together. */
+    public static ListenerConfig createDefault(int loopCount, long memoryBytes, int maxConnections) {
+        long budgetBytes = memoryBytes / loopCount / 2;
         return new ListenerConfig(
                 maxConnections,
                 4 * TopicConfig.MAX_MESSAGE_BYTES_LIMIT,

@@ -14,7 +14,7 @@ import java.util.function.ToLongBiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The client connections of one shard and the memory that they share. Owned by the shard's event loop. */
+/** The client connections of one shard or connection loop, and the memory that they share. Owned by that event loop. */
 final class ListenerShard {
     private static final Logger LOG = LoggerFactory.getLogger(ListenerShard.class);
     private static final int SWEEPS_PER_STALL_TIMEOUT = 4;
@@ -29,6 +29,7 @@ final class ListenerShard {
     private static final int FLUSH_QUEUE_PARTS = 64;
 
     private final int index;
+    private final int shardCount;
     private final List<ListenerShard> shards;
     private final EventLoop eventLoop;
     private final RequestProcessor processor;
@@ -55,6 +56,7 @@ final class ListenerShard {
     /** Creates the shard {@code index} of {@code shards}, a list that is complete before the first connection arrives. */
     ListenerShard(
             int index,
+            int shardCount,
             List<ListenerShard> shards,
             KafkaListener.Shard shard,
             NodeEnvironment environment,
@@ -64,6 +66,7 @@ final class ListenerShard {
         this.security = security;
         this.unauthenticatedConnections = new UnauthenticatedConnections(security);
         this.index = index;
+        this.shardCount = shardCount;
         this.shards = shards;
         this.eventLoop = shard.eventLoop();
         this.processor = shard.processor();
@@ -120,11 +123,11 @@ final class ListenerShard {
     }
 
     /**
-     * Flushes {@code connection} after the I/O events of this or a later loop iteration. A connection with several
-     * requests in flight goes first, because the round trip limits its rate.
+     * Flushes {@code connection} after the I/O events of this or a later loop iteration. Only a single
+     * acknowledgement may wait: the round trip limits the rate of a producer with several requests in flight.
      */
     void scheduleFlush(ClientConnection connection) {
-        (connection.isPipelining() ? urgentFlushQueue : flushQueue).addLast(connection);
+        (connection.awaitsSingleAcknowledgement() ? flushQueue : urgentFlushQueue).addLast(connection);
         queueFlushTask();
     }
 
@@ -154,8 +157,17 @@ final class ListenerShard {
         return index;
     }
 
-    ListenerShard getSibling(int shardIndex) {
-        return shards.get(shardIndex);
+    ListenerShard getSibling(int siblingIndex) {
+        return shards.get(siblingIndex);
+    }
+
+    /** Returns the index of the sibling that serves the infrequent writers of {@code shardIndex}. */
+    int getConnectionLoopIndex(int shardIndex) {
+        return shards.size() > shardCount ? shardCount + shardIndex : shardIndex;
+    }
+
+    Clock getClock() {
+        return clock;
     }
 
     EventLoop getEventLoop() {

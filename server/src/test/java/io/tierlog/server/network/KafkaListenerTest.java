@@ -213,6 +213,26 @@ class KafkaListenerTest {
     }
 
     @Test
+    void movesAnInfrequentWriterToTheConnectionLoopOfItsShard() throws Exception {
+        server.close();
+        server = new ScriptedServer(createConfig(Duration.ofMinutes(10)), ListenerSecurity.DISABLED, true);
+        Socket socket = connect();
+        List<Integer> loopIndexes = new ArrayList<>();
+        for (int requestId = 0; requestId < 24; requestId++) {
+            sendBytes(socket, encodeFrame(PRODUCE, requestId, SMALL));
+            Request request = server.takeRequest();
+            loopIndexes.add(request.shardIndex);
+            request.runOnShard(connection -> connection.recordWriteTarget(1, true));
+            request.respond(request.payload);
+            assertThat(readResponse(socket, requestId)).isEqualTo(SMALL);
+            Thread.sleep(80);
+        }
+        assertThat(loopIndexes).startsWith(0, 0, 1).isSorted();
+        sendBytes(socket, encodeFrame(PRODUCE, 24, SMALL));
+        assertThat(server.takeRequest().shardIndex).isEqualTo(3);
+    }
+
+    @Test
     void startsTheRemainingUnacknowledgedRequestsOfADisconnectedProducer() throws Exception {
         Socket socket = connect();
         sendBytes(socket, encodeFrame(PRODUCE, 0, SMALL));

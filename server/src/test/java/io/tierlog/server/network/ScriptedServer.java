@@ -92,6 +92,11 @@ final class ScriptedServer implements AutoCloseable {
     }
 
     ScriptedServer(ListenerConfig config, ListenerSecurity security) throws IOException {
+        this(config, security, false);
+    }
+
+    /** With {@code hasConnectionLoops}, the shard indexes 2 and 3 are the connection loops of the shards 0 and 1. */
+    ScriptedServer(ListenerConfig config, ListenerSecurity security, boolean hasConnectionLoops) throws IOException {
         NodeEnvironment real = system.getEnvironment();
         NodeEnvironment environment = new NodeEnvironment(
                 real.clock(),
@@ -103,7 +108,7 @@ final class ScriptedServer implements AutoCloseable {
                 metrics,
                 real.fatalErrorHandler());
         List<KafkaListener.Shard> shards = new ArrayList<>();
-        for (int index = 0; index < 2; index++) {
+        for (int index = 0; index < (hasConnectionLoops ? 4 : 2); index++) {
             int shardIndex = index;
             loops.add(real.threads().createEventLoop("shard-" + index));
             shards.add(new KafkaListener.Shard(
@@ -170,7 +175,8 @@ final class ScriptedServer implements AutoCloseable {
                         config,
                         security,
                         new Endpoint("127.0.0.1", ThreadLocalRandom.current().nextInt(5000, 9000)),
-                        shards);
+                        shards.subList(0, 2),
+                        shards.subList(2, shards.size()));
             } catch (IOException e) {
                 if (attempt == 10) {
                     throw e;

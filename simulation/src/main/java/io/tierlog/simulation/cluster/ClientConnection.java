@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,10 @@ public final class ClientConnection {
         this.simulation = simulation;
         this.brokerId = target.getBrokerId();
         Broker broker = target.findReadyBroker();
-        List<LogService> services = broker == null ? List.of() : broker.getLogServices();
+        List<LogService> services = broker == null
+                ? List.of()
+                : Stream.concat(broker.getLogServices().stream(), broker.getConnectionLoopServices().stream())
+                        .toList();
         this.service =
                 services.isEmpty() ? null : services.get(simulation.getRandom().nextInt(services.size()));
     }

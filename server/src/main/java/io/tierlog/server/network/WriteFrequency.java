@@ -1,0 +1,39 @@
+package io.tierlog.server.network;
+
+import io.tierlog.common.io.Clock;
+
+/**
+ * Classifies a connection by the mean interval of its Produce requests. An idempotent producer has at most five requests
+ * in flight, so only a frequent writer depends on the shortest round trip. See journal/request-path.md.
+ */
+final class WriteFrequency {
+    private static final int REQUESTS_PER_SAMPLE = 8;
+    private static final int SMOOTHING_SAMPLE_COUNT = 4;
+
+    /** Between the two intervals a connection keeps its class. */
+    private static final long FREQUENT_INTERVAL_NANOS = 8_000_000;
+
+    private static final long INFREQUENT_INTERVAL_NANOS = 13_000_000;
+
+    private long requestCount;
+    private long sampleStartNanos;
+    private long meanIntervalNanos;
+    private boolean infrequent;
+
+    void recordRequest(Clock clock) {
+        if (requestCount++ % REQUESTS_PER_SAMPLE != 0) {
+            return;
+        }
+        long nowNanos = clock.getMonotonicNanos();
+        if (requestCount > 1) {
+            long intervalNanos = (nowNanos - sampleStartNanos) / REQUESTS_PER_SAMPLE;
+            meanIntervalNanos += (intervalNanos - meanIntervalNanos) / SMOOTHING_SAMPLE_COUNT;
+            infrequent = meanIntervalNanos > (infrequent ? FREQUENT_INTERVAL_NANOS : INFREQUENT_INTERVAL_NANOS);
+        }
+        sampleStartNanos = nowNanos;
+    }
+
+    boolean isInfrequent() {
+        return infrequent;
+    }
+}
