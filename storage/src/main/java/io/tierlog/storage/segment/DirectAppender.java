@@ -28,7 +28,7 @@ final class DirectAppender implements Closeable {
     DirectAppender(Disk disk, Path path) throws IOException {
         this.disk = disk;
         this.path = path;
-        this.file = disk.openFile(path, Disk.Mode.WRITE);
+        this.file = disk.openFile(path, Disk.Mode.WRITE_DIRECT);
     }
 
     /**

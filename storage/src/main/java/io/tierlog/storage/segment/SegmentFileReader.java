@@ -109,7 +109,7 @@ public final class SegmentFileReader implements SegmentReader {
 
     private <T> T readFile(FileRead<T> read) throws IOException {
         checkGeneration();
-        try (DiskFile openFile = io.disk().openFile(file.getPath(), Disk.Mode.READ)) {
+        try (DiskFile openFile = io.disk().openFile(file.getPath(), Disk.Mode.READ_DIRECT)) {
             return read.readFrom(openFile);
         } catch (NewerVersionException e) {
             throw e;
