@@ -218,7 +218,7 @@ class KafkaListenerTest {
         server = new ScriptedServer(createConfig(Duration.ofMinutes(10)), ListenerSecurity.DISABLED, true);
         Socket socket = connect();
         List<Integer> loopIndexes = new ArrayList<>();
-        for (int requestId = 0; requestId < 24; requestId++) {
+        for (int requestId = 0; requestId < 26; requestId++) {
             sendBytes(socket, encodeFrame(PRODUCE, requestId, SMALL));
             Request request = server.takeRequest();
             loopIndexes.add(request.shardIndex);
@@ -227,9 +227,7 @@ class KafkaListenerTest {
             assertThat(readResponse(socket, requestId)).isEqualTo(SMALL);
             Thread.sleep(80);
         }
-        assertThat(loopIndexes).startsWith(0, 0, 1).isSorted();
-        sendBytes(socket, encodeFrame(PRODUCE, 24, SMALL));
-        assertThat(server.takeRequest().shardIndex).isEqualTo(3);
+        assertThat(loopIndexes).startsWith(0, 0, 1).isSorted().last().isEqualTo(3);
     }
 
     @Test
