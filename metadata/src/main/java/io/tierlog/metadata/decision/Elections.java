@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class Elections {
     /** Two eligible replicas include one that is not rolled back, if at most one is. */
     private static final int REQUIRED_REPORT_COUNT = 2;
+
+    /**
+     * A broker regains its partitions in this many steps, or one by one if it has fewer. A new JVM needs that time to
+     * compile the leader's code. See {@code journal/replay-rebuild.md}.
+     */
+    private static final int PREFERRED_LEADER_STEP_COUNT = 100;
 
     private final PendingEntry entry;
     /** Counted on first use, since most entries choose no leader. */
@@ -110,15 +117,25 @@ final class Elections {
     }
 
     void restorePreferredLeaders(int maxCount) {
-        int initialRecordCount = entry.getRecords().size();
+        Map<Integer, Integer> preferredCounts = new HashMap<>();
+        Map<PartitionId, Partition> candidates = new LinkedHashMap<>();
         entry.getImage().forEachPartition((partitionId, partition) -> {
             PartitionState state = partition.state();
-            if (canElectPreferredLeader(state)
-                    && state.isr().size() >= state.minIsrSize()
-                    && entry.getRecords().size() - initialRecordCount < maxCount) {
-                moveLeadership(partitionId, partition, state.replicas().getFirst());
+            preferredCounts.merge(state.replicas().getFirst(), 1, Integer::sum);
+            if (canElectPreferredLeader(state) && state.isr().size() >= state.minIsrSize()) {
+                candidates.put(partitionId, partition);
             }
         });
+        Map<Integer, Integer> moveCounts = new HashMap<>();
+        int remainingCount = maxCount;
+        for (Map.Entry<PartitionId, Partition> candidate : candidates.entrySet()) {
+            int brokerId = candidate.getValue().state().replicas().getFirst();
+            int limit = Math.max(1, preferredCounts.getOrDefault(brokerId, 0) / PREFERRED_LEADER_STEP_COUNT);
+            if (remainingCount > 0 && moveCounts.merge(brokerId, 1, Integer::sum) <= limit) {
+                moveLeadership(candidate.getKey(), candidate.getValue(), brokerId);
+                remainingCount--;
+            }
+        }
     }
 
     void electWithoutUnavailableReplicas(IntPredicate isLongUnavailable) {

@@ -93,7 +93,7 @@ public final class EntryBuilder {
         }
     }
 
-    /** Returns up to {@code maxCount} partitions with a sufficient ISR to their preferred leaders. It scans all partitions. */
+    /** Returns up to {@code maxCount} partitions with a sufficient ISR to their preferred leaders, and to each broker at most a hundredth of its partitions or one. It scans all partitions. */
     public void restorePreferredLeaders(int maxCount) {
         elections.restorePreferredLeaders(maxCount);
     }

@@ -12,7 +12,10 @@ import io.tierlog.metadata.rpc.ControllerRequest.ElectPreferredLeader;
 import io.tierlog.metadata.rpc.ControllerRequest.RecoverPartition;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import io.tierlog.metadata.rpc.ControllerRequest.ResignLeadership;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -222,12 +225,20 @@ class ElectionTest {
     @Test
     void returnsToPreferredLeadersGradually() {
         List<PartitionId> partitions =
-                List.of(partition, cluster.createPartition(1, 2, 3), cluster.createPartition(1, 3, 2));
+                new ArrayList<>(List.of(partition, cluster.createPartition(2, 1, 3), cluster.createPartition(2, 3, 1)));
+        while (partitions.size() < 302) {
+            partitions.add(cluster.createPartition(1, 2, 3));
+        }
         partitions.forEach(partitionId -> cluster.sendRequest(new ResignLeadership(partitionId, 0)));
+        Supplier<Stream<Integer>> listPreferredLeaders = () -> partitions.stream()
+                .map(cluster::getState)
+                .filter(state -> state.leaderId() == state.replicas().getFirst())
+                .map(PartitionState::leaderId);
+
+        cluster.runOperation(entry -> entry.restorePreferredLeaders(8));
+        assertThat(listPreferredLeaders.get()).containsExactlyInAnyOrder(1, 1, 1, 2);
         cluster.runOperation(entry -> entry.restorePreferredLeaders(2));
-        assertThat(partitions)
-                .filteredOn(partitionId -> cluster.getState(partitionId).leaderId() == 1)
-                .hasSize(2);
+        assertThat(listPreferredLeaders.get()).hasSize(6);
     }
 
     private PartitionState getState() {
