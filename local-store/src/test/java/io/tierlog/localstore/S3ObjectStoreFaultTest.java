@@ -143,6 +143,21 @@ class S3ObjectStoreFaultTest {
     }
 
     @Test
+    void endsAWaitingDownloadWhenItIsClosed() throws InterruptedException {
+        putContent().join();
+        proxy.setRules(FaultRule.addLatency(Duration.ofHours(1)));
+        CompletableFuture<Void> download = store.getRange(KEY, 0, ByteBuffer.allocate(1000));
+        while (proxy.getStatistics().getFaultCount(Fault.LATENCY) == 0 && !download.isDone()) {
+            Thread.sleep(10);
+        }
+
+        store.close();
+
+        assertThat(download).isCompletedExceptionally();
+        assertThat(metrics.getValue("store_timeouts_total")).isZero();
+    }
+
+    @Test
     void completesMultipartUploadDespiteErrorBodyAndLostResponse() {
         MultipartUpload upload = store.createMultipartUpload(KEY).join();
         List<UploadedPart> parts =

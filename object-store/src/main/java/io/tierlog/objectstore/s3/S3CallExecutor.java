@@ -1,6 +1,8 @@
 package io.tierlog.objectstore.s3;
 
 import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.system.ThreadPriorities;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
 import java.io.IOException;
@@ -18,7 +20,7 @@ import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Runs each blocking SDK call on its own virtual thread with a timeout, and classifies and counts its failure. */
+/** Runs each blocking SDK call on its own thread with a timeout, and classifies and counts its failure. */
 final class S3CallExecutor implements AutoCloseable {
     /** SDK requests, each of which must carry {@code timeout}. */
     interface Call<T> {
@@ -33,13 +35,21 @@ final class S3CallExecutor implements AutoCloseable {
     private final S3Config config;
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("object-store").factory());
+
+    /** Virtual threads share their carriers, so only platform threads can have a priority of their own. */
+    private final ExecutorService coldExecutor = Executors.newCachedThreadPool(
+            task -> Thread.ofPlatform().name("store-download").daemon().unstarted(() -> {
+                ThreadPriorities.applyPriority(Threads.Priority.COLD);
+                task.run();
+            }));
+
     private final LongAdder requestCount;
     private final LongAdder errorCount;
     private final LongAdder throttledCount;
     private final LongAdder timeoutCount;
     private final LongAdder inFlightCount = new LongAdder();
 
-    private volatile @Nullable S3Client client;
+    private @Nullable S3Client client;
 
     S3CallExecutor(S3Config config, Metrics metrics) {
         this.config = config;
@@ -52,10 +62,20 @@ final class S3CallExecutor implements AutoCloseable {
 
     /** The future completes only after {@code call} has returned, so {@code call} no longer touches its buffers. */
     <T> CompletableFuture<T> submitCall(String operation, String key, Duration timeout, Call<T> call) {
+        return submitCall(executor, operation, key, timeout, call);
+    }
+
+    /** As {@link #submitCall}, on a thread that yields the CPU to live traffic. The callers bound the number of calls. */
+    <T> CompletableFuture<T> submitColdCall(String operation, String key, Duration timeout, Call<T> call) {
+        return submitCall(coldExecutor, operation, key, timeout, call);
+    }
+
+    private <T> CompletableFuture<T> submitCall(
+            ExecutorService threads, String operation, String key, Duration timeout, Call<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         requestCount.increment();
         try {
-            executor.execute(() -> {
+            threads.execute(() -> {
                 try {
                     result.complete(executeCall(timeout, call));
                 } catch (Throwable failure) {
@@ -90,14 +110,20 @@ final class S3CallExecutor implements AutoCloseable {
         return new ObjectStoreException(reason, message, failure);
     }
 
-    /** Interrupts the calls in flight, which closes their sockets, and waits until their futures are complete. */
+    /** Interrupts the calls in flight, closes their sockets, and waits until their futures are complete. */
     @Override
     public void close() {
         executor.shutdownNow();
+        coldExecutor.shutdownNow();
+        // An interrupt does not end a platform thread's read of a socket.
+        closeClient();
         executor.close();
-        S3Client createdClient = client;
-        if (createdClient != null) {
-            createdClient.close();
+        coldExecutor.close();
+    }
+
+    private synchronized void closeClient() {
+        if (client != null) {
+            client.close();
         }
     }
 
@@ -116,6 +142,9 @@ final class S3CallExecutor implements AutoCloseable {
 
     /** The client is built by the first call: loading the SDK takes about a second, which must not delay start-up. */
     private synchronized S3Client getClient() {
+        if (executor.isShutdown()) {
+            throw new IllegalStateException("The store client is closed");
+        }
         if (client == null) {
             client = S3Clients.createClient(config);
         }

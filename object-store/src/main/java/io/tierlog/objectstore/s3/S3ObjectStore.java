@@ -179,7 +179,7 @@ public final class S3ObjectStore implements ObjectStore {
             return CompletableFuture.completedFuture(null);
         }
         String range = position + "-" + (position + target.remaining() - 1);
-        return executor.submitCall(
+        return executor.submitColdCall(
                 "GetObject",
                 key,
                 config.computeTimeout(target.remaining()),
