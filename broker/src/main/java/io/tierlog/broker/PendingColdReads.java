@@ -132,7 +132,28 @@ final class PendingColdReads {
             ByteBuf result = Objects.requireNonNull(batches);
             batches = null;
             removeRead();
-            return result.writerIndex(result.readerIndex() + sizeBytes);
+            result.writerIndex(result.readerIndex() + sizeBytes);
+            // A short result is a look-up's, or the store is the limit. Reads that a fetch awaits need the memory
+            // first.
+            if (sizeBytes > maxBytes / 2 && budget.reservedBytes < budget.limitBytes / 4) {
+                startNextRead(result);
+            }
+            return result;
+        }
+
+        /** Reads what follows {@code takenBatches} while the client receives them, so that its next fetch need not wait. */
+        private void startNextRead(ByteBuf takenBatches) {
+            long nextOffset = key.offset();
+            for (int index = takenBatches.readerIndex();
+                    index < takenBatches.writerIndex();
+                    index += RecordBatches.getSizeBytes(takenBatches, index)) {
+                nextOffset = RecordBatches.getEndOffset(takenBatches, index);
+            }
+            nextOffset = replica.getRemoteLog().skipGaps(nextOffset);
+            // The batches above the remote end are recent, and probably in the tail cache.
+            if (nextOffset < Math.min(replica.getRemoteLog().endOffset(), replica.getHighWatermark())) {
+                getRead(key.clientKey(), replica, nextOffset, maxBytes);
+            }
         }
 
         /** Has {@code watch} marked as changed when the read completes or ends. */

@@ -5,7 +5,9 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
+import io.tierlog.tiering.resource.DecayingRate;
 import io.tierlog.tiering.resource.FairBudget;
+import io.tierlog.tiering.resource.Futures;
 import io.tierlog.tiering.resource.TieringContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,13 +15,14 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
  * Runs the blocking and the CPU-bound steps of cold reads on {@link Threads.Priority#COLD} threads, fairly among clients,
  * and limits the bytes that they deliver. Owned by the tiering event loop, on which its futures complete.
  *
- * <p>Thread priority does not cover the store client, the disk or the sockets. So the delivery rate also adapts to the
+ * <p>Thread priority does not cover the disk or the sockets. So the delivery rate also adapts to the
  * queueing delay of the shards' event loops: it falls while they are late, down to a floor that keeps replays going.
  */
 final class ColdExecutor {
@@ -37,8 +40,10 @@ final class ColdExecutor {
     private final BooleanSupplier areUploadsUrgent;
     private final Worker worker;
     private final FairBudget budget;
+    private final FairBudget cachedDeliveryBudget;
     private final List<EventLoop> shardLoops = new ArrayList<>();
     private volatile double bytesPerSecond = MAX_BYTES_PER_SECOND;
+    private DecayingRate deliveryRate;
     private long deliveredUntilNanos;
     private long nextProbeNanos;
     private int pendingProbeCount;
@@ -53,11 +58,16 @@ final class ColdExecutor {
         this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
         long capacityBytes = (long) threadCount * context.config().maxRangeBytes();
         this.budget = new FairBudget(capacityBytes, capacityBytes);
+        this.cachedDeliveryBudget = new FairBudget(
+                context.config().maxRangeBytes(), context.config().maxRangeBytes());
         this.deliveredUntilNanos = context.getMonotonicNanos();
+        this.deliveryRate = new DecayingRate(0, deliveredUntilNanos);
         this.nextProbeNanos = deliveredUntilNanos;
         Metrics metrics = context.environment().metrics();
         metrics.registerGauge(
-                "tiering_cold_tasks_waiting", "Steps of cold reads that wait for a thread.", budget::getWaitingCount);
+                "tiering_cold_tasks_waiting",
+                "Steps of cold reads that wait for a thread.",
+                () -> budget.getWaitingCount() + cachedDeliveryBudget.getWaitingCount());
         metrics.registerGauge(
                 "tiering_cold_limit_bytes_per_second", "The adaptive limit of cold reads.", () -> bytesPerSecond);
     }
@@ -76,11 +86,27 @@ final class ColdExecutor {
         return runTask(new Owner(clientKey, true), sizeBytes, task, ByteBuf::readableBytes);
     }
 
+    /**
+     * Runs {@code copy} on the event loop, within the delivery rate. It only copies cached batches, which takes less time
+     * than the wait for a cold thread that is decoding the same client's read-ahead.
+     */
+    CompletableFuture<ByteBuf> runCachedDelivery(String clientKey, long sizeBytes, Supplier<ByteBuf> copy) {
+        return cachedDeliveryBudget
+                .acquirePermit(clientKey, computeWeight(sizeBytes))
+                .thenCompose(permit -> Futures.startOn(loop, () -> CompletableFuture.completedFuture(copy.get()))
+                        .whenComplete((batches, error) ->
+                                releaseAfterDelivery(permit, error == null ? batches.readableBytes() : 0)));
+    }
+
+    private long computeWeight(long sizeBytes) {
+        int maxRangeBytes = context.config().maxRangeBytes();
+        return Math.clamp(sizeBytes, maxRangeBytes / 8 + 1, maxRangeBytes);
+    }
+
     private <T> CompletableFuture<T> runTask(
             Owner owner, long sizeBytes, Callable<T> task, ToLongFunction<T> getDeliveredBytes) {
-        int maxRangeBytes = context.config().maxRangeBytes();
         CompletableFuture<T> result = new CompletableFuture<>();
-        budget.acquirePermit(owner, Math.clamp(sizeBytes, maxRangeBytes / 8 + 1, maxRangeBytes))
+        budget.acquirePermit(owner, computeWeight(sizeBytes))
                 .thenAccept(permit -> loop.handleCompletion(
                         worker.submit(task),
                         value -> {
@@ -97,6 +123,7 @@ final class ColdExecutor {
     /** Holds the permit until the delivery is paid for, so that the waiting happens in the fair queue. */
     private void releaseAfterDelivery(FairBudget.Permit permit, long deliveredBytes) {
         long nowNanos = context.getMonotonicNanos();
+        deliveryRate = deliveryRate.addBytes(deliveredBytes, nowNanos);
         probeShards(nowNanos);
         long debtNanos = Math.max(0, deliveredUntilNanos - nowNanos) + (long) (deliveredBytes * 1e9 / bytesPerSecond);
         deliveredUntilNanos = nowNanos + debtNanos;
@@ -111,8 +138,11 @@ final class ColdExecutor {
         if (pendingProbeCount > 0 || nowNanos - nextProbeNanos < 0) {
             return;
         }
-        double factor = shardWasLate || areUploadsUrgent.getAsBoolean() ? 0.7 : 1.05;
-        bytesPerSecond = Math.clamp(bytesPerSecond * factor, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+        // A limit far above the actual rate would take many steps to have any effect.
+        double newLimit = shardWasLate || areUploadsUrgent.getAsBoolean()
+                ? 0.7 * Math.min(bytesPerSecond, deliveryRate.bytesPerSecond())
+                : 1.05 * bytesPerSecond;
+        bytesPerSecond = Math.clamp(newLimit, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
         shardWasLate = false;
         nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
         pendingProbeCount = shardLoops.size();

@@ -100,7 +100,8 @@ final class RemoteReader {
                         footer, firstIndex, Math.max(1, read.maxBytes()), read.limitOffset(), read.clientKey())
                 .thenCompose(chunks -> {
                     BatchSelection selection = new BatchSelection(read);
-                    return executor.runDelivery(read.clientKey(), read.maxBytes(), () -> selection.copyBatches(chunks))
+                    return executor.runCachedDelivery(
+                                    read.clientKey(), read.maxBytes(), () -> selection.copyBatches(chunks))
                             .whenComplete((_, _) -> chunks.forEach(ByteBuf::release))
                             .thenApply(batches -> {
                                 deliveredBytes.add(batches.readableBytes());
@@ -112,7 +113,7 @@ final class RemoteReader {
                 });
     }
 
-    /** Selects the batches of one read from consecutive chunks, on a cold thread. */
+    /** Selects the batches of one read from consecutive chunks. */
     private final class BatchSelection {
         private final RemoteRead read;
         private int sizeBytes;
