@@ -46,11 +46,8 @@ Huge pages were expected to make the first lap cheaper; they made it six times s
 | 16 KiB batches, 2,000 logs, closed loop | 400 to 565 MB/s; appends wait for checkpoints, which sync each changed file |
 | Restart after a kill in those closed loops, with 1.3 to 2.4 GB of WAL files | 4.1 to 9.0 s |
 
-## Open
-
-- Restart time follows the WAL since the last checkpoint, not the stored bytes. Shards replay one after another on one
-  thread, because no task may wait for another. After an overload that misses the 3 s target.
-- Every byte is written twice. Large batches do not bypass the WAL, and segment files are not reused.
+Large batches, file reuse, huge pages (where the conclusion above was reversed) and restart time continue in
+[disk-bandwidth.md](disk-bandwidth.md).
 
 ## Faults that tests and review found
 

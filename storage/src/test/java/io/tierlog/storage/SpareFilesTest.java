@@ -65,6 +65,19 @@ class SpareFilesTest {
     }
 
     @Test
+    void deletesAFileThatCannotBeMoved() throws IOException {
+        fixture.appendSynced(4, 5000);
+        Path spareDirectory = SimulatedStorage.DIRECTORY.resolve("logs/spare");
+        fixture.deleteDurably(spareDirectory);
+        fixture.disk.getFileAccess().replaceFile(spareDirectory, new byte[1]);
+        fixture.log.closeSegment();
+        fixture.log.deleteSegmentsBelow(8);
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(fixture.findFiles("logs", "")).containsExactly(spareDirectory);
+    }
+
+    @Test
     void keepsNoFurtherFileOnAnAlmostFullDisk() {
         fixture.appendSynced(4, 5000);
         fixture.log.closeSegment();

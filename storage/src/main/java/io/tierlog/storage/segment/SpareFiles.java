@@ -80,17 +80,9 @@ public final class SpareFiles {
     void removeFile(SegmentFile file, boolean isReusable) throws IOException {
         spareBytes.addAndGet(-file.reusedTailBytes);
         file.reusedTailBytes = 0;
-        Spare spare;
-        try {
-            long sizeBytes = disk.getFileSize(file.getPath());
-            if (sizeBytes < config.minSpareFileBytes()) {
-                disk.delete(file.getPath());
-                return;
-            }
-            spare = new Spare(directory.resolve(environment.generateId() + ".spare"), sizeBytes, file.getStartOffset());
-            disk.createDirectories(directory);
-            disk.rename(file.getPath(), spare.path());
-        } catch (NoSuchFileException _) {
+        Spare spare = moveToSpareDirectory(file);
+        if (spare == null) {
+            disk.delete(file.getPath());
             return;
         }
         long totalBytes = spareBytes.addAndGet(spare.sizeBytes());
@@ -138,6 +130,22 @@ public final class SpareFiles {
         for (long remainingBytes = file.getSize(); remainingBytes > sizeBytes; ) {
             remainingBytes = Math.max(sizeBytes, remainingBytes - TRUNCATION_STEP_BYTES);
             file.truncate(remainingBytes);
+        }
+    }
+
+    /** Returns null if the file is small or missing, or if the move fails: on a full disk only a deletion succeeds. */
+    private @Nullable Spare moveToSpareDirectory(SegmentFile file) {
+        try {
+            long sizeBytes = disk.getFileSize(file.getPath());
+            if (sizeBytes < config.minSpareFileBytes()) {
+                return null;
+            }
+            Path path = directory.resolve(environment.generateId() + ".spare");
+            disk.createDirectories(directory);
+            disk.rename(file.getPath(), path);
+            return new Spare(path, sizeBytes, file.getStartOffset());
+        } catch (IOException _) {
+            return null;
         }
     }
 
