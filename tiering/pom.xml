@@ -22,12 +22,6 @@
       <artifactId>tierlog-storage</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <!-- The version that kafka-clients uses. -->
-      <version>1.5.7-17</version>
-    </dependency>
-    <dependency>
       <groupId>io.tierlog</groupId>
       <artifactId>tierlog-simulated-io</artifactId>
       <scope>test</scope>

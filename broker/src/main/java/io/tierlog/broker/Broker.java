@@ -86,7 +86,8 @@ public final class Broker {
                             metadataClient,
                             diskReader,
                             shardTiering::getDiskPressure,
-                            Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes())),
+                            Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes()),
+                            config.replicationCompression()),
                     shardTiering,
                     config));
         }

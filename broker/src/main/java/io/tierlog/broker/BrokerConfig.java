@@ -26,6 +26,7 @@ public record BrokerConfig(
         Endpoint replicationListenAddress,
         Endpoint replicationAddress,
         @Nullable String rack,
+        boolean replicationCompression,
         int shardCount,
         StorageConfig storage,
         TieringConfig tiering,
@@ -45,6 +46,7 @@ public record BrokerConfig(
                 new Endpoint(node.listenAddress().host(), node.replicationPort()),
                 new Endpoint(node.advertisedHost(), node.replicationPort()),
                 node.rack(),
+                node.replicationCompression(),
                 node.shardCount(),
                 StorageConfig.createDefault(
                                 node.dataDirectory(), node.shardCount(), node.producerIdExpiration(), directMemoryBytes)

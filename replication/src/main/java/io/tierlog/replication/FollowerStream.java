@@ -95,7 +95,12 @@ final class FollowerStream implements ConnectionHandler {
     @Override
     public void onFrame(ByteBuf received) {
         ticksSinceReceive = 0;
-        receivedFrames.add(received.retain());
+        try {
+            receivedFrames.add(FrameCompressor.decompressFrame(shard.getCodec(), received));
+        } catch (CorruptDataException e) {
+            closeCorruptStream(e);
+            return;
+        }
         if (!waitingForSpace) {
             processFrames();
         }
@@ -184,9 +189,13 @@ final class FollowerStream implements ConnectionHandler {
                 requestPull();
             }
         } catch (CorruptDataException e) {
-            LOGGER.warn("Closing the replication stream to {}: {}", address, e.getMessage());
-            closeConnection();
+            closeCorruptStream(e);
         }
+    }
+
+    private void closeCorruptStream(CorruptDataException cause) {
+        LOGGER.warn("Closing the replication stream to {}: {}", address, cause.getMessage());
+        closeConnection();
     }
 
     private void waitForSpace() {

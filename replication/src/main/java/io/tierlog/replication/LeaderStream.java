@@ -49,6 +49,7 @@ final class LeaderStream implements ConnectionHandler {
     private final ArrayDeque<Subscription> urgentDiskQueue = new ArrayDeque<>();
     private final ArrayDeque<Subscription> highWatermarkQueue = new ArrayDeque<>();
     private final Set<PartitionLeader> probingLeaders = new LinkedHashSet<>();
+    private @Nullable FrameCompressor compressor;
     private @Nullable ByteBuf frame;
     private int frameCapacityHint = 256;
     private int brokerId = -1;
@@ -243,7 +244,7 @@ final class LeaderStream implements ConnectionHandler {
                     Math.max(2L * sizeBytes, frameCapacityHint - frameCapacityHint / 8), 256, MAX_FRAME_BYTES);
             creditBytes -= sizeBytes;
             ticksSinceSend = 0;
-            connection.send(completed);
+            connection.send(compressor == null ? completed : compressor.compressFrame(completed));
         }
     }
 
@@ -289,6 +290,7 @@ final class LeaderStream implements ConnectionHandler {
                 brokerId = received.readInt();
                 brokerEpoch = received.readLong();
                 connectionNumber = received.readLong();
+                compressor = shard.shouldCompressFor(brokerId) ? new FrameCompressor(shard.getCodec()) : null;
             }
             case PullProtocol.SUBSCRIBE -> handleSubscribe(received);
             case PullProtocol.UNSUBSCRIBE -> {

@@ -40,6 +40,8 @@ final class PullProtocol {
     static final byte PROBE = 16;
     /** Leader, ending the subscription of a broker that is no longer a replica: handle. */
     static final byte END = 17;
+    /** Leader, alone in its frame: the messages of a frame as one zstd frame. Grants count the uncompressed bytes. */
+    static final byte COMPRESSED = 18;
 
     /** The bytes that a leader may send ahead of the follower's appends. */
     static final int WINDOW_BYTES = 16 << 20;

@@ -17,6 +17,7 @@ import java.util.function.DoubleSupplier;
  * @param diskReader reads the batches that followers and repairs need from outside the tail cache
  * @param diskPressure this broker's disk pressure, which followers report to their leaders
  * @param maxRangeBytes the most batch bytes in one message, unless a single batch is larger
+ * @param compressesBetweenRacks whether frames for followers in other racks are compressed
  */
 public record ShardContext(
         int brokerId,
@@ -26,7 +27,8 @@ public record ShardContext(
         ControllerClient controller,
         Worker diskReader,
         DoubleSupplier diskPressure,
-        int maxRangeBytes) {
+        int maxRangeBytes,
+        boolean compressesBetweenRacks) {
 
     /** Reads batches of {@code segment} from its file; the future completes on another thread. */
     CompletableFuture<ByteBuf> readSegment(ReplicaLog log, LocalSegment segment, long offset, long limitOffset) {

@@ -2,6 +2,7 @@ package io.tierlog.replication;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.ZstdCodec;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.Network;
@@ -34,6 +35,7 @@ public final class ShardReplication {
     private record StreamKey(int brokerId, long brokerEpoch, int shardIndex) {}
 
     private final ShardContext context;
+    private final ZstdCodec codec;
     private final Pacing pacing = new Pacing();
     private final ResignationBackoff resignationBackoff = new ResignationBackoff();
     private final Map<PartitionId, ReplicatedLog> logs = new HashMap<>();
@@ -51,6 +53,7 @@ public final class ShardReplication {
 
     public ShardReplication(ShardContext context) {
         this.context = context;
+        this.codec = new ZstdCodec(context.environment().allocator());
         Metrics metrics = context.environment().metrics();
         this.isrShrinkCount = metrics.createCounter(
                 "isr_shrinks_total", "Proposals to remove a slow or disconnected follower from an ISR");
@@ -110,6 +113,20 @@ public final class ShardReplication {
 
     ShardContext getContext() {
         return context;
+    }
+
+    ZstdCodec getCodec() {
+        return codec;
+    }
+
+    /** Links between racks or availability zones are the scarce ones, and often billed by the byte. */
+    boolean shouldCompressFor(int followerId) {
+        BrokerRegistration leader = getImage().getBroker(context.brokerId());
+        BrokerRegistration follower = getImage().getBroker(followerId);
+        return context.compressesBetweenRacks()
+                && leader != null
+                && follower != null
+                && !Objects.equals(leader.rack(), follower.rack());
     }
 
     boolean hasImage() {

@@ -24,6 +24,8 @@ final class Settings {
             "[\\w.-]+|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,7}",
             "a host name or an IP address, without a port");
     static final Setting<Integer> REPLICATION_PORT = createIntegerSetting("replication.port", Endpoint.MAX_PORT);
+    static final Setting<Boolean> REPLICATION_COMPRESSION =
+            new Setting<>("replication.compression", Settings::parseBoolean);
     static final Setting<Integer> HTTP_PORT = createIntegerSetting("http.port", Endpoint.MAX_PORT);
     static final Setting<String> RACK =
             createTextSetting("rack", "\\P{Cntrl}{1,255}", "at most 255 printable characters");
@@ -73,6 +75,7 @@ final class Settings {
             TLS_BETWEEN_NODES,
             ALLOW_UNAUTHENTICATED,
             RACK,
+            REPLICATION_COMPRESSION,
             STORE_BUCKET,
             STORE_ENDPOINT,
             STORE_REGION,

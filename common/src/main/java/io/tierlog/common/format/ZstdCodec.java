@@ -1,0 +1,97 @@
+package io.tierlog.common.format;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compresses and decompresses the readable bytes of buffers. Thread-safe. Direct buffers are processed in place, with
+ * native contexts that are reused for the life of the process; heap buffers are copied.
+ */
+public final class ZstdCodec {
+    /** See journal/object-format.md for the speeds and ratios of the levels. */
+    private static final int ZSTD_LEVEL = 1;
+
+    private static final int MAX_ZSTD_HEADER_BYTES = 18;
+
+    private final ByteBufAllocator allocator;
+    private final Queue<ZstdCompressCtx> idleCompressors = new ConcurrentLinkedQueue<>();
+    private final Queue<ZstdDecompressCtx> idleDecompressors = new ConcurrentLinkedQueue<>();
+
+    public ZstdCodec(ByteBufAllocator allocator) {
+        this.allocator = allocator;
+    }
+
+    /** Returns a new buffer with the readable bytes of {@code source} compressed, or null if that saves under 1/8. */
+    public @Nullable ByteBuf compressBytes(ByteBuf source) {
+        int sizeBytes = source.readableBytes();
+        int boundBytes = Math.toIntExact(Zstd.compressBound(sizeBytes));
+        ByteBuf compressed;
+        if (source.isDirect()) {
+            compressed = allocator.directBuffer(boundBytes);
+            ByteBuffer input = source.nioBuffer();
+            ByteBuffer output = compressed.nioBuffer(0, boundBytes);
+            ZstdCompressCtx context = Objects.requireNonNullElseGet(
+                    idleCompressors.poll(), () -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
+            compressed.writerIndex(context.compressDirectByteBuffer(
+                    output, output.position(), boundBytes, input, input.position(), sizeBytes));
+            idleCompressors.add(context);
+        } else {
+            compressed = Unpooled.wrappedBuffer(Zstd.compress(ByteBufUtil.getBytes(source), ZSTD_LEVEL));
+        }
+        if (compressed.readableBytes() < sizeBytes - sizeBytes / 8) {
+            return compressed;
+        }
+        compressed.release();
+        return null;
+    }
+
+    /** Returns the uncompressed size that the header of {@code compressed} states, or a value below 1 without one. */
+    public static long readContentSize(ByteBuf compressed) {
+        int headerBytes = Math.min(compressed.readableBytes(), MAX_ZSTD_HEADER_BYTES);
+        return headerBytes == 0
+                ? -1
+                : Zstd.getFrameContentSize(ByteBufUtil.getBytes(compressed, compressed.readerIndex(), headerBytes));
+    }
+
+    /** Returns a new buffer of {@code sizeBytes}, which the caller has bounded; {@code source} is for the message. */
+    public ByteBuf decompressBytes(ByteBuf compressed, int sizeBytes, String source) throws CorruptDataException {
+        ByteBuf contents = allocator.buffer(sizeBytes);
+        try {
+            if (compressed.isDirect() && contents.isDirect()) {
+                contents.writerIndex(decompressDirect(compressed.nioBuffer(), contents.nioBuffer(0, sizeBytes)));
+            } else {
+                contents.writeBytes(Zstd.decompress(ByteBufUtil.getBytes(compressed), sizeBytes));
+            }
+            if (contents.readableBytes() != sizeBytes) {
+                throw new CorruptDataException(
+                        "%s has sizeBytes=%d, expected %d".formatted(source, contents.readableBytes(), sizeBytes));
+            }
+            return contents.retain();
+        } catch (ZstdException e) {
+            throw new CorruptDataException("%s cannot be decompressed: %s".formatted(source, e.getMessage()));
+        } finally {
+            contents.release();
+        }
+    }
+
+    private int decompressDirect(ByteBuffer input, ByteBuffer output) {
+        ZstdDecompressCtx context = Objects.requireNonNullElseGet(idleDecompressors.poll(), ZstdDecompressCtx::new);
+        try {
+            return context.decompressDirectByteBuffer(
+                    output, output.position(), output.remaining(), input, input.position(), input.remaining());
+        } finally {
+            idleDecompressors.add(context);
+        }
+    }
+}
