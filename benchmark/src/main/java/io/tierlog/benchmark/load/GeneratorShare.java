@@ -9,26 +9,35 @@ import org.apache.kafka.common.TopicPartition;
 /** The partitions that one of several generators produces to and consumes. Immutable. */
 final class GeneratorShare {
     private final LoadConfig config;
-    private final BitSet partitions = new BitSet();
+    private final BitSet partitions;
 
-    /** Partitions with equal {@code groupIds} have the same generator. */
-    private GeneratorShare(LoadConfig config, List<Integer> groupIds) {
+    private GeneratorShare(LoadConfig config, BitSet partitions) {
         this.config = config;
-        List<Integer> sortedIds = groupIds.stream().distinct().sorted().toList();
-        LoadConfig.requireRange("generator-count", config.getGeneratorCount(), 1, sortedIds.size());
-        IntStream.range(0, config.getPartitionCount())
-                .filter(partition -> config.ownsIndex(
-                        Collections.binarySearch(sortedIds, groupIds.get(partition)), sortedIds.size()))
-                .forEach(partitions::set);
+        this.partitions = partitions;
     }
 
     /** The topic must exist, and its replicas must not be reassigned while the generators start. */
     static GeneratorShare selectShare(LoadConfig config, TopicAdmin admin) throws InterruptedException {
-        List<Integer> groupIds = config.doGeneratorsOwnLeaders()
-                ? admin.waitForPreferredLeaders(config.getTopic(), config.getDrainTimeout())
-                : IntStream.range(0, config.getPartitionCount()).boxed().toList();
-        LoadConfig.requireRange("partitions", config.getPartitionCount(), 1, groupIds.size());
-        return new GeneratorShare(config, groupIds);
+        int partitionCount = config.getPartitionCount();
+        BitSet partitions = new BitSet();
+        if (config.getGeneratorsPerLeader() == 0) {
+            IntStream.range(0, partitionCount).filter(partition -> config.ownsIndex(partition, partitionCount)).forEach(partitions::set);
+            return new GeneratorShare(config, partitions);
+        }
+        List<Integer> leaderIds = admin.waitForPreferredLeaders(config.getTopic(), config.getDrainTimeout());
+        LoadConfig.requireRange("partitions", partitionCount, 1, leaderIds.size());
+        List<Integer> sortedIds = leaderIds.stream().distinct().sorted().toList();
+        int[] assignedCounts = new int[sortedIds.size()];
+        for (int partition = 0; partition < partitionCount; partition++) {
+            int rank = Collections.binarySearch(sortedIds, leaderIds.get(partition));
+            int firstGenerator = rank * config.getGeneratorCount() / sortedIds.size();
+            int generator = firstGenerator + assignedCounts[rank]++ % config.getGeneratorsPerLeader();
+            partitions.set(partition, generator % config.getGeneratorCount() == config.getGeneratorIndex());
+        }
+        if (partitions.isEmpty()) {
+            throw new IllegalArgumentException("generator-index=%d gets no partition with generators-per-leader=%d and leaderCount=%d".formatted(config.getGeneratorIndex(), config.getGeneratorsPerLeader(), sortedIds.size()));
+        }
+        return new GeneratorShare(config, partitions);
     }
 
     List<TopicPartition> listPartitions() {

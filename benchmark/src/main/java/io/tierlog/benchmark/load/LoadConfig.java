@@ -81,10 +81,8 @@ public final class LoadConfig {
             description = "Divide partitions, instead of keys, among the stock producers.")
     private boolean producersOwnPartitions;
 
-    @Option(
-            names = "--generators-own-leaders",
-            description = "Divide the partitions among the generators by preferred leader, instead of by index.")
-    private boolean generatorsOwnLeaders;
+    @Option(names = "--generators-per-leader", description = "Divide each preferred leader's partitions among this many generators. Default: ranges of indexes.")
+    private int generatorsPerLeader;
 
     @Option(
             names = "--direct-connections",
@@ -286,8 +284,13 @@ public final class LoadConfig {
         return producersOwnPartitions;
     }
 
-    boolean doGeneratorsOwnLeaders() {
-        return generatorsOwnLeaders;
+    int getGeneratorIndex() {
+return generatorIndex;
+}
+
+/** Returns 0 if each generator owns a range of partition indexes. */
+int getGeneratorsPerLeader() {
+return generatorsPerLeader;
     }
 
     /** Direct connections have the last keys of the key space. */
@@ -384,6 +387,7 @@ public final class LoadConfig {
         requireRange("consumers", consumerCount, 1, 1000);
         requireRange("generator-count", generatorCount, 1, getPartitionCount());
         requireRange("generator-index", generatorIndex, 0, generatorCount - 1);
+        requireRange("generators-per-leader", generatorsPerLeader, 0, generatorCount);
         requireRange("direct-connections", directConnectionCount, 0, isFleet() ? 0 : 1_000_000);
         requireRange("direct-share", directShare, 0.0001, 0.9999);
         Compression.of(codec);

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 
@@ -119,17 +120,14 @@ class LoadGeneratorTest {
         }
     }
 
-    @Test
-    void dividesPartitionsByPreferredLeader() throws InterruptedException {
-        LoadConfig config = CommandLine.populateCommand(
-                createConfig(Workload.GATEWAY),
-                "--generators-own-leaders",
-                "--generator-count=2",
-                "--generator-index=1");
+    @ParameterizedTest
+    @CsvSource({"2, 1, 0, 0 2", "2, 1, 1, 1 3", "2, 2, 0, 0 3", "2, 2, 1, 1 2", "4, 2, 1, 2", "4, 2, 2, 1"})
+    void dividesPartitionsByPreferredLeader(int count, int perLeader, int index, String expected) throws InterruptedException {
+        LoadConfig config = CommandLine.populateCommand(createConfig(Workload.GATEWAY), "--generators-per-leader=" + perLeader, "--generator-count=" + count, "--generator-index=" + index);
         try (TopicAdmin admin = new TopicAdmin(config)) {
             assertThat(GeneratorShare.selectShare(config, admin).listPartitions())
-                    .extracting(partition -> partition.partition())
-                    .containsExactly(1, 3);
+                    .extracting(partition -> String.valueOf(partition.partition()))
+                    .containsExactly(expected.split(" "));
         }
     }
 
