@@ -8,6 +8,8 @@ public final class Pacing {
     private static final int IDLE_BATCHES_PER_TICK = 200;
     private static final int BUSY_BATCHES_PER_TICK = 1_000;
     private static final long MAX_REPLICATION_INTERVAL_NANOS = 1_000_000;
+    private static final long FLUSH_NANOS_PER_STREAM = 500_000;
+    private static final long MAX_FLUSH_INTERVAL_NANOS = 5_000_000;
     private static final long MAX_FETCH_INTERVAL_NANOS = 4_000_000;
 
     private int batchCount;
@@ -26,6 +28,11 @@ public final class Pacing {
 
     long getReplicationIntervalNanos() {
         return (long) (loadFraction * MAX_REPLICATION_INTERVAL_NANOS);
+    }
+
+    /** A flush costs a packet per stream in each direction, so a shard with many followers flushes less often. */
+    long getFlushIntervalNanos(int streamCount) {
+        return (long) (loadFraction * Math.clamp(streamCount * FLUSH_NANOS_PER_STREAM, MAX_REPLICATION_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS));
     }
 
     /** Callable from any thread. */

@@ -203,7 +203,7 @@ public final class ShardReplication {
         }
         flushScheduled = true;
         long delayNanos = lastFlushNanos
-                + pacing.getReplicationIntervalNanos()
+                + pacing.getFlushIntervalNanos(leaderStreams.size())
                 - context.environment().clock().getMonotonicNanos();
         if (delayNanos > 0) {
             context.loop().schedule(delayNanos, this::flushLeaderStreams);
