@@ -32,7 +32,11 @@ public final class Pacing {
 
     /** A flush costs a packet per stream in each direction, so a shard with many followers flushes less often. */
     long getFlushIntervalNanos(int streamCount) {
-        return (long) (loadFraction * Math.clamp(streamCount * FLUSH_NANOS_PER_STREAM, MAX_REPLICATION_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS));
+        return (long) (loadFraction
+                * Math.clamp(
+                        streamCount * FLUSH_NANOS_PER_STREAM,
+                        MAX_REPLICATION_INTERVAL_NANOS,
+                        MAX_FLUSH_INTERVAL_NANOS));
     }
 
     /** Callable from any thread. */

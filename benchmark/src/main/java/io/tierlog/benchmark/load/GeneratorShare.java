@@ -21,7 +21,9 @@ final class GeneratorShare {
         int partitionCount = config.getPartitionCount();
         BitSet partitions = new BitSet();
         if (config.getGeneratorsPerLeader() == 0) {
-            IntStream.range(0, partitionCount).filter(partition -> config.ownsIndex(partition, partitionCount)).forEach(partitions::set);
+            IntStream.range(0, partitionCount)
+                    .filter(partition -> config.ownsIndex(partition, partitionCount))
+                    .forEach(partitions::set);
             return new GeneratorShare(config, partitions);
         }
         List<Integer> leaderIds = admin.waitForPreferredLeaders(config.getTopic(), config.getDrainTimeout());
@@ -35,7 +37,9 @@ final class GeneratorShare {
             partitions.set(partition, generator % config.getGeneratorCount() == config.getGeneratorIndex());
         }
         if (partitions.isEmpty()) {
-            throw new IllegalArgumentException("generator-index=%d gets no partition with generators-per-leader=%d and leaderCount=%d".formatted(config.getGeneratorIndex(), config.getGeneratorsPerLeader(), sortedIds.size()));
+            throw new IllegalArgumentException(
+                    "generator-index=%d gets no partition with generators-per-leader=%d and leaderCount=%d"
+                            .formatted(config.getGeneratorIndex(), config.getGeneratorsPerLeader(), sortedIds.size()));
         }
         return new GeneratorShare(config, partitions);
     }

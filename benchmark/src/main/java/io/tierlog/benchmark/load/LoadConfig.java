@@ -81,7 +81,10 @@ public final class LoadConfig {
             description = "Divide partitions, instead of keys, among the stock producers.")
     private boolean producersOwnPartitions;
 
-    @Option(names = "--generators-per-leader", description = "Divide each preferred leader's partitions among this many generators. Default: ranges of indexes.")
+    @Option(
+            names = "--generators-per-leader",
+            description =
+                    "Divide each preferred leader's partitions among this many generators. Default: ranges of indexes.")
     private int generatorsPerLeader;
 
     @Option(
@@ -285,12 +288,12 @@ public final class LoadConfig {
     }
 
     int getGeneratorIndex() {
-return generatorIndex;
-}
+        return generatorIndex;
+    }
 
-/** Returns 0 if each generator owns a range of partition indexes. */
-int getGeneratorsPerLeader() {
-return generatorsPerLeader;
+    /** Returns 0 if each generator owns a range of partition indexes. */
+    int getGeneratorsPerLeader() {
+        return generatorsPerLeader;
     }
 
     /** Direct connections have the last keys of the key space. */

@@ -122,8 +122,13 @@ class LoadGeneratorTest {
 
     @ParameterizedTest
     @CsvSource({"2, 1, 0, 0 2", "2, 1, 1, 1 3", "2, 2, 0, 0 3", "2, 2, 1, 1 2", "4, 2, 1, 2", "4, 2, 2, 1"})
-    void dividesPartitionsByPreferredLeader(int count, int perLeader, int index, String expected) throws InterruptedException {
-        LoadConfig config = CommandLine.populateCommand(createConfig(Workload.GATEWAY), "--generators-per-leader=" + perLeader, "--generator-count=" + count, "--generator-index=" + index);
+    void dividesPartitionsByPreferredLeader(int count, int perLeader, int index, String expected)
+            throws InterruptedException {
+        LoadConfig config = CommandLine.populateCommand(
+                createConfig(Workload.GATEWAY),
+                "--generators-per-leader=" + perLeader,
+                "--generator-count=" + count,
+                "--generator-index=" + index);
         try (TopicAdmin admin = new TopicAdmin(config)) {
             assertThat(GeneratorShare.selectShare(config, admin).listPartitions())
                     .extracting(partition -> String.valueOf(partition.partition()))

@@ -86,6 +86,7 @@ public final class SimulatedBroker {
                 replicationAddress,
                 replicationAddress,
                 getRack(),
+                true,
                 shardCount,
                 StorageConfig.createTiny(DATA_DIRECTORY, shardCount, producerExpiration),
                 TieringConfig.createMinimal(DATA_DIRECTORY, capacityBytes)
