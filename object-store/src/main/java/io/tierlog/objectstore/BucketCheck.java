@@ -126,7 +126,7 @@ public final class BucketCheck {
             case BUCKET_NOT_FOUND -> new Problem(Severity.ERROR, "The bucket does not exist: " + detail);
             case NOT_FOUND, OBJECT_TOO_SHORT ->
                 new Problem(Severity.ERROR, "The bucket lost the probe object: " + detail);
-            case THROTTLED, TIMED_OUT, UNAVAILABLE ->
+            case THROTTLED, TIMED_OUT, NOT_SENT, UNAVAILABLE ->
                 new Problem(
                         Severity.WARNING,
                         "The store is unavailable, or lacks the required feature '%s': %s".formatted(feature, detail));

@@ -18,6 +18,8 @@ public final class ObjectStoreException extends IOException {
         ACCESS_DENIED,
         THROTTLED,
         TIMED_OUT,
+        /** The call has no effect: the caller's circuit breaker rejected it, because the preceding calls failed. */
+        NOT_SENT,
         /** Any other failure, including a truncated response. */
         UNAVAILABLE
     }
@@ -27,6 +29,10 @@ public final class ObjectStoreException extends IOException {
     public ObjectStoreException(Reason reason, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.reason = reason;
+    }
+
+    public static boolean hasReason(Throwable error, Reason reason) {
+        return error instanceof ObjectStoreException failure && failure.reason == reason;
     }
 
     public Reason getReason() {

@@ -101,10 +101,12 @@ final class Downloader {
     }
 
     private CompletableFuture<ByteBuf> sendCall(Request request) {
-        requestCount.increment();
-        return context.health().observeCall(request.key(), request.call().get()).thenApply(response -> {
-            downloadedBytes.add(response.readableBytes());
-            return response;
+        return context.health().sendRead(request.key(), () -> {
+            requestCount.increment();
+            return request.call().get().thenApply(response -> {
+                downloadedBytes.add(response.readableBytes());
+                return response;
+            });
         });
     }
 

@@ -9,11 +9,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The recent failures of one broker's store calls, for the log and for operators. Thread-safe. */
+/**
+ * The recent failures of one broker's store calls, for the log, for operators and for the circuit breakers. Reads and writes
+ * have one breaker each, since a store that is full or read-only fails only writes. Thread-safe.
+ */
 public final class StoreHealth {
     private static final Logger LOG = LoggerFactory.getLogger(StoreHealth.class);
     private static final int MAX_DAMAGED_LOCATIONS = 100;
@@ -30,7 +34,9 @@ public final class StoreHealth {
     private record Damage(boolean repeated, long detectedNanos) {}
 
     private final Clock clock;
-    private final OutageGate uploadGate;
+    private final CircuitBreaker readBreaker;
+    private final CircuitBreaker writeBreaker;
+    private final LongAdder rejectedCallCount;
     private final LongAdder damagedResponseCount;
     private final LinkedHashMap<Location, Damage> damageByLocation = new LinkedHashMap<>();
     private @Nullable Failure lastFailure;
@@ -38,8 +44,12 @@ public final class StoreHealth {
 
     public StoreHealth(Clock clock, Metrics metrics) {
         this.clock = clock;
-        this.uploadGate = new OutageGate(clock);
         this.nextLogNanos = clock.getMonotonicNanos();
+        this.readBreaker = new CircuitBreaker(clock);
+        this.writeBreaker = new CircuitBreaker(clock);
+        this.rejectedCallCount = metrics.createCounter(
+                "tiering_rejected_store_calls_total",
+                "Store calls that were not sent, because the preceding ones failed.");
         this.damagedResponseCount = metrics.createCounter(
                 "tiering_damaged_responses_total",
                 "Reads of committed objects that were missing or failed verification.");
@@ -60,13 +70,14 @@ public final class StoreHealth {
         };
     }
 
-    /** Records the outcome of {@code call}, which concerns {@code key}, and returns it. */
-    public <T> CompletableFuture<T> observeCall(String key, CompletableFuture<T> call) {
-        return call.whenComplete((_, error) -> recordOutcome(key, error));
+    /** Starts {@code call}, which reads {@code key}, and records its outcome, or fails with the reason {@code NOT_SENT}. */
+    public <T> CompletableFuture<T> sendRead(String key, Supplier<CompletableFuture<T>> call) {
+        return sendCall(readBreaker, key, call);
     }
 
-    public OutageGate getUploadGate() {
-        return uploadGate;
+    /** Like {@link #sendRead}, for a {@code call} that writes {@code key}. */
+    public <T> CompletableFuture<T> sendWrite(String key, Supplier<CompletableFuture<T>> call) {
+        return sendCall(writeBreaker, key, call);
     }
 
     public synchronized void recordDamage(String key, long position, Throwable error) {
@@ -102,6 +113,22 @@ public final class StoreHealth {
 
     public synchronized @Nullable Failure getLastFailure() {
         return lastFailure;
+    }
+
+    private <T> CompletableFuture<T> sendCall(CircuitBreaker breaker, String key, Supplier<CompletableFuture<T>> call) {
+        ObjectStoreException rejection = breaker.admitCall(key);
+        if (rejection != null) {
+            rejectedCallCount.increment();
+            return CompletableFuture.failedFuture(rejection);
+        }
+        return call.get().whenComplete((_, error) -> {
+            if (error == null || indicatesDamage(error)) {
+                breaker.recordSuccess();
+            } else {
+                breaker.recordFailure(key, Futures.unwrapCause(error));
+            }
+            recordOutcome(key, error);
+        });
     }
 
     private synchronized void recordOutcome(String key, @Nullable Throwable error) {

@@ -2,9 +2,9 @@ package io.tierlog.tiering.upload;
 
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.tiering.format.ObjectKeys;
 import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.OutageGate;
 import io.tierlog.tiering.resource.ReplicaContext;
 import io.tierlog.tiering.resource.TieringContext;
 import java.nio.ByteBuffer;
@@ -66,14 +66,12 @@ final class ObjectUpload {
         return retryStoreCall(() -> context.store().putObject(key, content), _ -> true);
     }
 
+    /** {@code isRetriable} sees only the failures of calls that were sent; the others are always repeated. */
     <T> CompletableFuture<T> retryStoreCall(Supplier<CompletableFuture<T>> call, Predicate<Throwable> isRetriable) {
         return retryCall(
-                () -> {
-                    CompletableFuture<T> result = new CompletableFuture<>();
-                    startWhenAdmitted(call, result);
-                    return result;
-                },
-                isRetriable);
+                () -> context.health().sendWrite(key, call),
+                error -> ObjectStoreException.hasReason(error, ObjectStoreException.Reason.NOT_SENT)
+                        || isRetriable.test(error));
     }
 
     <T> CompletableFuture<T> retryCall(Supplier<CompletableFuture<T>> call, Predicate<Throwable> isRetriable) {
@@ -82,18 +80,6 @@ final class ObjectUpload {
                 context.createBackoff(),
                 () -> cancelled ? CompletableFuture.<T>failedFuture(createCancellation()) : call.get(),
                 error -> !cancelled && isRetriable.test(error));
-    }
-
-    private <T> void startWhenAdmitted(Supplier<CompletableFuture<T>> call, CompletableFuture<T> result) {
-        OutageGate gate = context.health().getUploadGate();
-        if (cancelled) {
-            result.completeExceptionally(createCancellation());
-        } else if (gate.admitCall()) {
-            CompletableFuture<T> outcome = context.health().observeCall(key, call.get());
-            Futures.forwardOutcome(outcome.whenComplete((_, error) -> gate.recordOutcome(error == null)), result);
-        } else {
-            replica.getEventLoop().schedule(OutageGate.PROBE_INTERVAL, () -> startWhenAdmitted(call, result));
-        }
     }
 
     CancellationException createCancellation() {

@@ -1,5 +1,7 @@
 package io.tierlog.tiering.upload;
 
+import static io.tierlog.objectstore.ObjectStoreException.hasReason;
+
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.OpenUpload;
@@ -7,7 +9,6 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.UploadedPart;
-import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
@@ -226,9 +227,5 @@ final class SegmentTransfer {
             // The controller's deletion job repeats this, but may have finished before a paused broker got here.
             store.abortMultipartUpload(multipartUpload);
         }
-    }
-
-    private static boolean hasReason(Throwable error, Reason reason) {
-        return error instanceof ObjectStoreException failure && failure.getReason() == reason;
     }
 }
