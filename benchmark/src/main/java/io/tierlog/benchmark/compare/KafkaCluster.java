@@ -22,16 +22,22 @@ final class KafkaCluster implements Cluster {
     /** Kafka's brokers and controllers share one range of node ids, and one range of ports here. */
     private static final int CONTROLLER_ID_BASE = 100;
 
+    /** The parallel collector carries more load on 2 CPUs than G1; see journal/load-generator.md. */
     private static final List<String> BROKER_JVM_OPTIONS = List.of(
             "-Xms4g",
             "-Xmx4g",
             "-Xmn2560m",
             "-XX:+AlwaysPreTouch",
+            "-XX:+UseParallelGC",
+            "-XX:+UseCompactObjectHeaders",
             "-XX:+UseTransparentHugePages",
             "-XX:+PerfDisableSharedMem",
-            // By default, each of the first 15 collections copies the start-up objects, in pauses of 35 to 60 ms.
+            // By default, many collections copy the start-up objects again, in pauses of 35 to 60 ms.
+            "-XX:InitialTenuringThreshold=1",
             "-XX:MaxTenuringThreshold=1");
-    private static final List<String> CONTROLLER_JVM_OPTIONS = List.of("-Xms256m", "-Xmx1g");
+
+    private static final List<String> CONTROLLER_JVM_OPTIONS =
+            List.of("-Xms256m", "-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20");
 
     private final Workspace workspace;
     private final CpuLayout layout;
@@ -109,9 +115,6 @@ final class KafkaCluster implements Cluster {
             List<String> command = new ArrayList<>(isBroker(nodeId) ? BROKER_JVM_OPTIONS : CONTROLLER_JVM_OPTIONS);
             command.addFirst(Workspace.JAVA);
             command.addAll(List.of(
-                    "-XX:+UseG1GC",
-                    "-XX:MaxGCPauseMillis=20",
-                    "-XX:+ExplicitGCInvokesConcurrent",
                     "--enable-native-access=ALL-UNNAMED",
                     "--sun-misc-unsafe-memory-access=allow",
                     "-cp",
