@@ -2,7 +2,6 @@ package io.tierlog.server.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,7 +11,6 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tierlog.common.security.TlsIdentitySource;
-import io.tierlog.common.system.NettyTransport;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -160,11 +158,7 @@ public final class ClientConnection {
     void register() {
         TlsIdentitySource tls = shard.getSecurity().tls();
         if (tls == null) {
-            channel.config()
-                    .setRecvByteBufAllocator(
-                            NettyTransport.IS_IO_URING
-                                    ? new AdaptiveRecvByteBufAllocator(2048, 2048, 65536)
-                                    : new ReadBufferSource());
+            channel.config().setRecvByteBufAllocator(new ReadBufferSource());
         } else {
             SslHandler handler = tls.getIdentity().publicContext().newHandler(channel.alloc());
             handler.setHandshakeTimeoutMillis(
