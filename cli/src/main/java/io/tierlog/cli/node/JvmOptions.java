@@ -26,7 +26,7 @@ public final class JvmOptions {
     private static final List<String> COMMON_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+UseZGC",
+            "-XX:+UseG1GC",
             // Far below the failure detector's timeout and the latency target.
             "-XX:MaxGCPauseMillis=20",
             "-XX:+ExitOnOutOfMemoryError",
