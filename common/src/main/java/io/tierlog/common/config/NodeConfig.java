@@ -132,7 +132,7 @@ public record NodeConfig(
 
     /** Leaves half of the processors to the kernel's network stack, the disk workers and the uploads. */
     private static int computeDefaultShardCount() {
-        return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, MAX_DEFAULT_SHARD_COUNT);
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_SHARD_COUNT);
     }
 
     private void validateAddresses() {
