@@ -23,7 +23,6 @@ public final class Pacing {
     void onTick() {
         loadFraction = Math.clamp(
                 (double) (batchCount - IDLE_BATCHES_PER_TICK) / (BUSY_BATCHES_PER_TICK - IDLE_BATCHES_PER_TICK), 0, 1);
-        loadFraction = 1;
         batchCount = 0;
     }
 
