@@ -12,7 +12,10 @@ public final class MethodConfig {
     @Option(names = "--search", description = "Search for the highest rate, starting at --rate.")
     boolean search;
 
-    @Option(names = "--rates", split = ",", description = "Measure each of these rates, in this order.")
+    @Option(
+            names = "--rates",
+            split = ",",
+            description = "Measure each of these rates, in this order, before any search.")
     List<Double> rates = new ArrayList<>();
 
     @Option(names = "--precision", description = "Relative resolution of the search. Default: ${DEFAULT-VALUE}.")
@@ -72,8 +75,8 @@ public final class MethodConfig {
         LoadConfig.requireRange("window-seconds", windowSeconds, 1, 86_400);
         LoadConfig.requireRange("duration-seconds", getDurationSeconds(), 1, 86_400);
         rates.forEach(rate -> LoadConfig.requireRange("rates", rate, 0.001, Double.POSITIVE_INFINITY));
-        if (search && (!rates.isEmpty() || Double.isInfinite(load.getRate()))) {
-            throw new IllegalArgumentException("--search needs a finite --rate, and excludes --rates");
+        if (search && Double.isInfinite(load.getRate())) {
+            throw new IllegalArgumentException("--search needs a finite --rate");
         }
     }
 }

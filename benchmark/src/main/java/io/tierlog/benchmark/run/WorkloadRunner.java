@@ -83,10 +83,14 @@ public final class WorkloadRunner {
         if (last.getVerdict() == StepResult.Verdict.VOID) {
             return OptionalDouble.empty();
         }
+        if (steps.size() < method.rates.size()) {
+            return OptionalDouble.of(method.rates.get(steps.size()));
+        }
         if (!method.search) {
-            return steps.size() < method.rates.size()
-                    ? OptionalDouble.of(method.rates.get(steps.size()))
-                    : OptionalDouble.empty();
+            return OptionalDouble.empty();
+        }
+        if (steps.size() == method.rates.size()) {
+            return OptionalDouble.of(loadConfig.getRate());
         }
         if (elapsedSeconds > method.timeLimitSeconds) {
             LOG.warn(
