@@ -6,10 +6,8 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTA
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.cli.node.JvmOptions;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
-import io.tierlog.systemtests.harness.TestCluster;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -125,10 +123,9 @@ class UnattendedTieringScenariosTest extends ScenarioFixture {
         }
         Path hostsFile = Files.writeString(
                 cluster.getDirectory().getPath().resolve("hosts"), silentAddress.getHostAddress() + " localhost\n");
-        String options = TestCluster.NODE_ENVIRONMENT.get(JvmOptions.EXTRA_OPTIONS_VARIABLE);
-        cluster.setEnvironmentVariable(
-                JvmOptions.EXTRA_OPTIONS_VARIABLE, options + " -Djdk.net.hosts.file=" + hostsFile);
+        // This variable accepts quotes, which a path with a space needs.
+        cluster.setEnvironmentVariable("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=\"" + hostsFile + "\"");
         cluster.startNodes(broker);
-        cluster.setEnvironmentVariable(JvmOptions.EXTRA_OPTIONS_VARIABLE, options);
+        cluster.setEnvironmentVariable("JAVA_TOOL_OPTIONS", "");
     }
 }
