@@ -118,7 +118,12 @@ final class BucketView {
 
     /** Returns the keys of the segment objects that start where another object of their partition starts. */
     List<String> listOverlappingKeys(String topic) throws IOException {
-        return listSegmentKeys(topic).stream()
+        return findOverlappingKeys(listSegmentKeys(topic));
+    }
+
+    /** Returns those of {@code segmentKeys} that start where another one of their partition starts. */
+    static List<String> findOverlappingKeys(Collection<String> segmentKeys) {
+        return segmentKeys.stream()
                 .collect(Collectors.groupingBy(
                         key -> List.of(ObjectKeys.parseKey(key).partitionId(), getStartOffset(key))))
                 .values()

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,8 @@ class LargeBacklogTest extends ScenarioFixture {
         BackgroundTask consumer = traffic.startConsumer(partitions);
         KafkaProducer<String, String> stockProducer = traffic.createProducer(Map.of("linger.ms", 0));
 
+        // The orphans of one round may be deleted before the next one ends.
+        Set<String> uploadedKeys = new HashSet<>();
         for (int round = 0; round < 4; round++) {
             while (countPendingSegments(partitions) < MIN_BACKLOG_SEGMENT_COUNT + 200) {
                 for (int index = 0; index < 20; index++) {
@@ -51,13 +55,15 @@ class LargeBacklogTest extends ScenarioFixture {
                             .noneMatch(state -> state.leaderId() == leader.id()));
             // The end of the rules releases the delayed requests, the replaced leader's too.
             bucket.blockUploads();
+            uploadedKeys.addAll(bucket.listSegmentKeys(TOPIC));
             if (round >= 2) {
                 view.resumeNodes(leader);
             }
             restoreCluster();
             producer.stop();
         }
-        assertThat(bucket.listOverlappingKeys(TOPIC)).isNotEmpty();
+        uploadedKeys.addAll(bucket.listSegmentKeys(TOPIC));
+        assertThat(BucketView.findOverlappingKeys(uploadedKeys)).isNotEmpty();
 
         bucket.clearRules();
         flushAndEvict(LARGE_TOPIC);

@@ -9,8 +9,10 @@ import io.tierlog.localstore.proxy.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,8 @@ class UploaderChangeScenariosTest extends ScenarioFixture {
         startWithTopic(1, Map.of());
         bucket.blockUploads();
         traffic.produceRecords(PARTITION, 250 * SEGMENT_RECORD_COUNT);
+        // The orphans of one round may be deleted before the next one ends.
+        Set<String> uploadedKeys = new HashSet<>();
         for (int round = 0; round < 3; round++) {
             long remoteEndOffset = view.describePartition(PARTITION).remoteEndOffset();
             // The upload of every third segment never ends, so the objects after it exist without a commit.
@@ -36,8 +40,9 @@ class UploaderChangeScenariosTest extends ScenarioFixture {
                         >= 5;
             });
             killLeader(PARTITION);
+            uploadedKeys.addAll(bucket.listSegmentKeys(TOPIC));
             if (round > 0) {
-                assertThat(bucket.listOverlappingKeys(TOPIC)).isNotEmpty();
+                assertThat(BucketView.findOverlappingKeys(uploadedKeys)).isNotEmpty();
             }
             assertThat(view.describePartition(PARTITION).remoteEndOffset())
                     .isBetween(remoteEndOffset, history.getEndOffset(PARTITION) - 1);
