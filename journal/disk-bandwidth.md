@@ -28,7 +28,7 @@ The program touched its 4 KiB pages in a scattered order, which is their worst c
 
 **The costliest wrong guess** was to take the short transfers for the roofline. The disk is fast only while the written set is
 small, presumably while it fits into a cache of the host. On the quiet machine, every design fell to 350 to 700 MB/s after 15 to
-25 GB. The workloads exceed that: three replicas of 200 open segments of 32 MiB are 20 GB. Three replicas that write each byte
+30 GB. The workloads exceed that: three replicas of 200 open segments of 32 MiB are 20 GB. Three replicas that write each byte
 once are then limited to about **120 to 170 MB/s** of ingest, and any design that syncs uncompressed bytes shares that limit.
 Kafka does not sync, so it can delete a segment before the kernel has written it.
 
@@ -36,7 +36,7 @@ Kafka does not sync, so it can delete a segment before the kernel has written it
 
 The bulk workload on the quiet machine, one verified run each: 27 s of warm-up and an 18 s window. The first column of rates is the
 disk's write rate from 3 to 18 s, divided by the copies per byte (6 or 3). It is an estimate of the ingest while the disk is fast. The
-window lies in the slow phase, where the differences are as small as the noise.
+window lies in the slow phase and depends on when that began, so its differences prove little.
 
 | Design | Fast phase, MB/s | Window, MB/s | Broker CPU-s per GB | Leader changes |
 |---|---|---|---|---|
@@ -45,12 +45,12 @@ window lies in the slow phase, where the differences are as small as the noise.
 | **Bypass and reuse, huge pages** | 410 | 151 | 9.2 | 0 |
 | The same without bypass | 280 | 111 | 10.8 | 0 |
 | The same without reuse | 410 | 173 | 13.7 | 64 |
-| The same through the page cache | 240 | 192 | 17.9 | 0 |
+| The same through the page cache | 245 | 192 | 17.9 | 0 |
 
 ### Bypass against all through the WAL
 
 `95bade6` (Document the history check, and kill a leader ahead of its followers) writes everything through the WAL. `2a09f15` (Write large
-batches once, and reuse segment files) replaced that. Bypass alone gains 45% in the fast phase and 36% in the window, not the
+batches once, and reuse segment files) replaced that. Bypass alone gains 45% in the fast phase, not the
 100% that the byte count suggests: the WAL is overwritten in large writes, which are this disk's cheapest.
 
 - The decision is made per log when a frame is sealed, not per batch. So small batches of one busy partition bypass too, and under
@@ -67,9 +67,19 @@ batches once, and reuse segment files) replaced that. Bypass alone gains 45% in 
 
 `ae97b70` (Read and write segment files through the page cache) is removed by `1ecb8bf` (Return to direct I/O for segment files).
 Buffered I/O has the best window, because uploads read nothing from the disk, and because it was so much slower before that it reached
-the slow phase later. Over the whole run the disk took 12% fewer bytes. It needs twice the CPU time per GB, and the threads that write
+the slow phase later. Over the whole run the disk took 20% fewer bytes. It needs twice the CPU time per GB, and the threads that write
 bypassed batches five times as much (0.87 against 0.17 cores). Its reads are free only while a whole segment per led partition fits
 into memory.
+
+### File reuse
+
+Few files had been reused when the runs above ended. Longer ones, with 45 s of warm-up and a 36 s window, on a machine with other
+load, gave **310 MB/s with reuse and 270 without**. Both were verified, with uploads keeping up. It is one run each, and another
+job wrote about 30 MB/s during the second. The disk was busy 100% of the time while the brokers used 3.4 of 6 cores. Reuse has a cost on this disk, since an open
+segment occupies its full size from the start.
+
+Deleting whole files was the likely cause of the 64 leader changes above: the disk executed 1.4 to 2.7 GB/s of discards, and writes
+fell to 136 MB/s. Files now shrink 4 MiB at a time, and the longer run without reuse had no leader change.
 
 ### Huge pages
 
@@ -82,6 +92,26 @@ them (one run each, with fewer uploads in the first). They stay because they cos
 A checkpoint used to flush every log at once. All logs then came due together, half a ring later. Now the oldest log is flushed whenever
 the unflushed bytes exceed a quarter of the ring, which staggers the logs and keeps the size of their writes, and a checkpoint waits for that.
 Its own gain was not measured.
+
+## Against the targets
+
+One run each, on the machine with other load unless stated. The published figures are in `docs/performance.md`.
+
+| Workload | Result | Limit |
+|---|---|---|
+| Bulk, target twice Kafka's 292 MB/s | **Missed**: 310 MB/s, against 238 before in a shorter run; 151 in the quiet machine's slow phase | Three writes and one read of each byte at 1.2 GB/s allow 300 MB/s |
+| Gateway at 200,000 records/s | **Missed**: the quiet machine held it for 24 s, and then delivered 177,000 with seconds of latency | The slow phase. At 140,000 the disk took 870 MiB/s steadily for 75 s |
+| One partition at 200 MB/s | Met, with p99 of 35 to 70 ms and 199 MB/s uploaded, after a step at 60 MB/s | Started cold at 220 MB/s, the consumer fell out of the tail cache and read only 74 MB/s |
+
+## Restart
+
+One broker on 2 CPUs of the quiet machine, with 2,000 replicas and 3 to 4 GB, killed at 200,000 records/s. Recovery took 2.4, 3.8 and
+4.7 s, and the broker served 6.3, 7.9 and 8.3 s after the signal. The other 3.6 to 4.1 s are the start of the launcher and of the JVM, and
+the registration. Two CPUs have one shard, so these runs do not show the gain of parallel replay.
+
+Checkpoints then went from 512 to 256 MiB and from 60 to 10 s, which bounds the replay at about 420 instead of 670 MiB. That was not
+timed on a quiet machine. A profile of a start shows 4.1 CPU-s in the JIT compiler, 2.1 in replay and 1.5 on the main thread,
+over a third of which is class loading. A class data archive is the next thing to try.
 
 ## Profile
 
