@@ -54,6 +54,10 @@ changes what a seed does, so each pass was a new sample.
 
 Each seed of passes 1 and 3 passes with its fix applied to the code on which it failed.
 
+Both changes of the checker were reviewed separately. A broker that skips one offset after a gap fails the same 9 of 200 seeds with
+the remembered gaps as with the metadata's, each by a timeout. A removed leader's high watermark now raises the bound of what clients
+may see, but the durability check holds the ISR to that same bound: a leader that commits without its followers still fails it.
+
 ## Planted bugs
 
 Each was applied alone, and seeds were run from 0 on until one failed. Seeds run in parallel, so the failing seed is among the

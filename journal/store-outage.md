@@ -38,3 +38,17 @@ complete a multipart upload.
 
 The first fix, "Send only probes while every upload call fails" (`a57bd4e`), let uploads wait for one of four probes per second. It
 left cold reads unlimited, of which a broker has up to 128 in flight. The other alternatives in the table were not built.
+
+## Result
+
+The command is in `docs/performance.md`. Each round ran the three cases in this order, on `a9fb8ba` with and without the breakers.
+Other programs used the disk and 14 of the other CPUs. Cores are sums over the three brokers.
+
+| | p99 in ms | Broker cores | Of these, virtual threads | C2 compiler |
+|---|---|---|---|---|
+| Breakers, no outage | 29.2, 29.2, 22.0 | 2.93, 3.01, 2.87 | 0.14, 0.14, 0.13 | 0.15, 0.18, 0.17 |
+| Breakers, outage | 24.3, 58.6, 24.4 | 2.75, 2.86, 2.80 | 0.09, 0.10, 0.09 | 0.17, 0.16, 0.17 |
+| No limit, outage | 107, 144, 231 | 4.06, 4.29, 4.32 | 1.09, 1.18, 1.22 | 0.49, 0.62, 0.61 |
+
+The 58.6 ms held in both 10 s windows, without extra CPU time. Another program's use of the shared disk would explain it, but that
+was not recorded. The gate of `a57bd4e` was not timed, and neither was an outage with cold readers.
