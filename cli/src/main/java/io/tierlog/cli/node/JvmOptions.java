@@ -26,6 +26,9 @@ public final class JvmOptions {
     private static final List<String> COMMON_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
+            // Netty then does not zero a new pool chunk, which it allocates under a lock that the shards need too.
+            "--add-opens=java.base/java.nio=ALL-UNNAMED",
+            "-Dio.netty.tryReflectionSetAccessible=true",
             "-XX:+UseG1GC",
             // Far below the failure detector's timeout and the latency target.
             "-XX:MaxGCPauseMillis=20",
