@@ -3,6 +3,7 @@ package io.tierlog.broker;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.batch.RecordBatches;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,6 +30,9 @@ final class PendingColdReads {
     private static final int MIN_STALL_TICKS = 50;
 
     private static final int MAX_STALL_TICKS = 600;
+
+    /** A result of about this size counts as full even if the client accepts more. */
+    private static final int FULL_RESULT_BYTES = 1 << 20;
 
     private record Key(String clientKey, PartitionId partitionId, long offset) {}
 
@@ -135,7 +139,7 @@ final class PendingColdReads {
             result.writerIndex(result.readerIndex() + sizeBytes);
             // A short result is a look-up's, or the store is the limit. Reads that a fetch awaits need the memory
             // first.
-            if (sizeBytes > maxBytes / 2 && budget.reservedBytes < budget.limitBytes / 4) {
+            if (sizeBytes > Math.min(maxBytes, FULL_RESULT_BYTES) / 2 && budget.reservedBytes < budget.limitBytes / 4) {
                 startNextRead(result);
             }
             return result;
@@ -150,8 +154,12 @@ final class PendingColdReads {
                 nextOffset = RecordBatches.getEndOffset(takenBatches, index);
             }
             nextOffset = replica.getRemoteLog().skipGaps(nextOffset);
-            // The batches above the remote end are recent, and probably in the tail cache.
-            if (nextOffset < Math.min(replica.getRemoteLog().endOffset(), replica.getHighWatermark())) {
+            // A fetch with tail partitions does not wait for a read, so every second one would return nothing here.
+            ReplicaLog log = replica.getLog();
+            if (nextOffset < replica.getHighWatermark()
+                    && (replica.isReadOnlyLeader()
+                            || nextOffset < log.getStartOffset()
+                            || log.findTailRange(nextOffset, log.getHighWatermark(), 1) == null)) {
                 getRead(key.clientKey(), replica, nextOffset, maxBytes);
             }
         }

@@ -2,9 +2,12 @@ package io.tierlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.ReadSession;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.StoreCall;
+import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.batch.RecordBatches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -108,6 +111,28 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
         assertThat(blockedFetches).noneMatch(CompletableFuture::isDone);
     }
 
+    /** A fetch that also has tail records does not wait for a read, so that read must have completed before it. */
+    @RepeatedTest(SEED_COUNT / 4)
+    void readsAheadForAConsumerThatHasFallenOutOfTheTailCache() {
+        startCluster();
+        store.setOutage(true);
+        long uncachedEndOffset = history.getReportedLatestOffset();
+        ReplicaLog log = getLog(leader);
+        while (log.findTailRange(uncachedEndOffset, log.getHighWatermark(), 1) != null
+                || log.getHighWatermark() == uncachedEndOffset) {
+            producer.produceBatches(1);
+        }
+        ByteBuf firstBatch = simulation
+                .await(startFetch("live", 0, Duration.ofSeconds(5), 1))
+                .getFirst()
+                .records();
+        long nextOffset = RecordBatches.getEndOffset(firstBatch, firstBatch.readerIndex());
+        simulation.runFor(Duration.ofSeconds(1));
+        leader.getNode().stallWorkers(_ -> true);
+        assertThat(simulation.await(startFetch("live", nextOffset, Duration.ZERO, 1)))
+                .anyMatch(read -> read.records().isReadable());
+    }
+
     /** Lets one upload complete after {@code cutLink} has run for each controller, and returns its key. */
     private String finishUploadWithCutLink(Consumer<SimulatedNode> cutLink) {
         startCluster();
@@ -142,12 +167,17 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
 
     private CompletableFuture<List<ReadSession.PartitionRead>> startFetch(
             String clientKey, long offset, Duration maxWait) {
+        return startFetch(clientKey, offset, maxWait, 1 << 20);
+    }
+
+    private CompletableFuture<List<ReadSession.PartitionRead>> startFetch(
+            String clientKey, long offset, Duration maxWait, int maxBytes) {
         return cluster.connectToBroker(getState().leaderId())
                 .callBroker(
                         service -> {
                             CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();
                             ReadSession session = service.openReadSession(clientKey);
-                            session.updatePartition(partitionId, offset, -1, -1, 1 << 20);
+                            session.updatePartition(partitionId, offset, -1, -1, maxBytes);
                             session.fetchRecords(
                                     new ReadSession.FetchOptions(1, 1 << 20, (int) maxWait.toMillis(), false, ""),
                                     result -> {
