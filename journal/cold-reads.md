@@ -7,13 +7,13 @@ none of it may delay live traffic.
 **Decisions.**
 - A reader is recognized by its offsets, not by its client, since jobs share client ids. Its first read downloads one chunk.
   Its window is the least of half of what it has read, two seconds of its recent rate, and 96 MiB, scaled down when all
-  windows exceed half of the cache. The first limit makes the factor 1.5 hold by construction, wherever a reader stops.
+  windows exceed half of the cache. The first limit makes the factor 1.5 hold by construction, to within one read, wherever a reader stops.
 - Read-ahead counts uncompressed bytes from the entries, so it starts the footers of many small segments at once.
 - The cache holds verified, uncompressed chunks. Caching stored bytes would hold four times as much, but a replay reads a
   chunk once, and a small fetch would decompress it again and again. Chunks read once are evicted before unread read-ahead,
   which is the opposite of LRU's order.
-- A GET covers up to 4 MiB of batches and keeps its memory until a cold thread has decoded it, so thread priority also
-  limits the store client, which runs at normal priority. The delivery rate also falls while the shards' event loops are
+- A GET covers up to 4 MiB of batches and keeps its memory until a cold thread has decoded it, so the cold threads' progress
+  limits the downloads. The delivery rate also falls while the shards' event loops are
   more than 5 ms late, to a floor of 128 MB/s.
 - One damaged chunk fails its whole GET. The reader then requests its first chunk alone, so the intact chunks before the damage are served.
 - The cold threads are shared by fair queueing. The first version ordered clients by virtual start time and forgot a client
@@ -31,4 +31,4 @@ overloaded by other work (load average 40 to 240 on 32 cores), and cold threads 
 | 500 stock consumers at 1 MB/s on 6 GB of incompressible history, three brokers | 16.5 GB downloaded for 15.9 GB delivered (1.04); 8 chunks evicted unread; 398 MB/s in all |
 
 Live p99 was 17 ms beside the single consumer and 210 ms beside the 500, at a load average above 200. That says nothing about
-the budget, whose effect remains to be measured on a quiet machine.
+the budget, whose effect is measured in [replay-rebuild.md](replay-rebuild.md), with the changes that followed.

@@ -7,7 +7,8 @@ each call to end, and to know that the client no longer touches their buffer.
 
 ## Client
 
-The synchronous SDK client with Apache HttpClient 5 runs each call on a virtual thread. A call's future completes after its thread
+The synchronous SDK client with Apache HttpClient 5 runs each call on a virtual thread, and ranged GETs on
+[low-priority platform threads](replay-rebuild.md). A call's future completes after its thread
 has left the SDK, which gives the buffer guarantee without a copy.
 
 | Question | Options | Choice |
