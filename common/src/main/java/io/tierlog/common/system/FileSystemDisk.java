@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,8 +16,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileSystemDisk implements Disk {
     private static final OpenOption DIRECT = loadDirectOption();
+
+    /** Looking up a directory's file store parses the mount table. Its sizes are read anew in each call. */
+    private final Map<Path, FileStore> fileStores = new ConcurrentHashMap<>();
 
     /** Probed once, because a node keeps its files on one file system. */
     private volatile @Nullable Boolean hasCompatibleBlockSize;
@@ -104,12 +110,21 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public long getUsableBytes(Path directory) throws IOException {
-        return Files.getFileStore(directory).getUsableSpace();
+        return getFileStore(directory).getUsableSpace();
     }
 
     @Override
     public long getTotalBytes(Path directory) throws IOException {
-        return Files.getFileStore(directory).getTotalSpace();
+        return getFileStore(directory).getTotalSpace();
+    }
+
+    private FileStore getFileStore(Path directory) throws IOException {
+        FileStore fileStore = fileStores.get(directory);
+        if (fileStore == null) {
+            fileStore = Files.getFileStore(directory);
+            fileStores.put(directory, fileStore);
+        }
+        return fileStore;
     }
 
     @Override

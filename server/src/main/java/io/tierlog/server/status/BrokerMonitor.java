@@ -18,11 +18,16 @@ import java.util.Optional;
 public final class BrokerMonitor {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
+    /** A sample visits every replica, so only two are taken in this many intervals while no partition changes or lags. */
+    private static final int IDLE_INTERVAL_COUNT = 10;
+
     private final LogService logService;
     private final int brokerId;
     private volatile MetadataImage image = MetadataImage.EMPTY;
     private volatile List<ReplicaStatus> replicas = List.of();
     private volatile boolean caughtUp;
+    private boolean hasUploadLag;
+    private int unchangedIntervalCount;
 
     private BrokerMonitor(LogService logService, int brokerId) {
         this.logService = logService;
@@ -51,14 +56,23 @@ public final class BrokerMonitor {
                 : Optional.of(countLaggingReplicas() + " replicas have not joined their ISR");
     }
 
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     private void sampleReplicas() {
+        MetadataImage previousImage = image;
         image = logService.getImage();
+        unchangedIntervalCount = image.topics() == previousImage.topics() ? unchangedIntervalCount + 1 : 0;
+        // The shards apply an image one after another, so the interval after a change is sampled too.
+        if (caughtUp && !hasUploadLag && unchangedIntervalCount % IDLE_INTERVAL_COUNT > 1) {
+            scheduleSample();
+            return;
+        }
         logService
                 .getEventLoop()
                 .handleCompletion(
                         logService.describeReplicas(),
                         sample -> {
                             replicas = sample;
+                            hasUploadLag = ReplicaStatus.computeUploadLagMs(sample) > 0;
                             caughtUp = caughtUp || countLaggingReplicas() == 0;
                             scheduleSample();
                         },
