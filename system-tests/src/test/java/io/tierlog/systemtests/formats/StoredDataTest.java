@@ -1,0 +1,113 @@
+package io.tierlog.systemtests.formats;
+
+import static io.tierlog.systemtests.formats.FormatFixture.LOCAL_PARTITION;
+import static io.tierlog.systemtests.formats.FormatFixture.RECORD_COUNT;
+import static io.tierlog.systemtests.formats.FormatFixture.REMOTE_PARTITION;
+import static io.tierlog.systemtests.formats.FormatFixture.REMOTE_START_OFFSET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.cli.cluster.ClusterLayout;
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.systemtests.formats.FormatFixture.Event;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** This release reads the data of every release. If a format change fails this test, keep the old format readable. */
+class StoredDataTest {
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    static List<String> listArchives() {
+        return List.of(FormatFixture.DIRECTORY.toFile().list());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchives")
+    void readsEveryRecordAndAcceptsWrites(String archive) throws Exception {
+        unpackArchive(archive);
+        cluster.startNodes();
+        TestClients clients = cluster.getClients();
+
+        // Without the store, these records can come only from the broker's files.
+        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
+        assertThat(readEvents(LOCAL_PARTITION)).isEqualTo(FormatFixture.createEvents(LOCAL_PARTITION, 0, RECORD_COUNT));
+        cluster.getStoreFaults().setRules();
+        assertThat(readEvents(REMOTE_PARTITION))
+                .isEqualTo(FormatFixture.createEvents(REMOTE_PARTITION, REMOTE_START_OFFSET, RECORD_COUNT));
+        assertThat(clients.getAdmin()
+                        .listConsumerGroupOffsets(FormatFixture.GROUP_ID)
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .isEqualTo(Map.of(LOCAL_PARTITION, FormatFixture.COMMITTED_OFFSET));
+
+        for (TopicPartition partition : List.of(LOCAL_PARTITION, REMOTE_PARTITION)) {
+            assertThat(clients.produceValues(partition, List.of("new"))).containsExactly((long) RECORD_COUNT);
+            clients.flushTopic(partition.topic());
+        }
+        cluster.runCommand("verify").requireSuccess();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchives")
+    void restoresTheUploadedRecordsFromTheBucketAlone(String archive) throws Exception {
+        unpackArchive(archive);
+        cluster.eraseNodes();
+        Programs.runTierlog("restore", "--directory=" + cluster.getDirectory().getPath())
+                .requireSuccess();
+        cluster.startNodes();
+        TestClients clients = cluster.getClients();
+        Conditions.waitUntil(
+                "the partition is read-only",
+                () -> clients.describePartition(REMOTE_PARTITION).readOnly());
+        clients.getOperatorClient().sendRequest(new OperatorRequest.RecoverPartition(REMOTE_PARTITION.topic(), 0));
+        clients.produceValues(REMOTE_PARTITION, List.of("new"));
+
+        var records = clients.readPartition(REMOTE_PARTITION);
+        assertThat(records.removeLast().value()).isEqualTo("new");
+        assertThat(records.stream().map(StoredDataTest::toEvent))
+                .isEqualTo(FormatFixture.createEvents(REMOTE_PARTITION, REMOTE_START_OFFSET, RECORD_COUNT));
+    }
+
+    private void unpackArchive(String archive) throws Exception {
+        cluster.getDirectory()
+                .configureCluster(
+                        new ClusterLayout(1, 1, cluster.getBasePort(), null, TestCluster.BUCKET, List.of()),
+                        FormatFixture.NODE_SETTINGS);
+        cluster.eraseNodes();
+        Programs.runProgram(
+                        "",
+                        "tar",
+                        "-xzf",
+                        FormatFixture.DIRECTORY.resolve(archive).toString(),
+                        "-C",
+                        cluster.getDirectory().getPath().toString())
+                .requireSuccess();
+    }
+
+    private List<Event> readEvents(TopicPartition partition) throws Exception {
+        return cluster.getClients().readPartition(partition).stream()
+                .map(StoredDataTest::toEvent)
+                .toList();
+    }
+
+    private static Event toEvent(ConsumerRecord<String, String> record) {
+        return new Event(
+                record.offset(),
+                record.timestamp(),
+                record.key(),
+                record.value(),
+                new String(record.headers().lastHeader(FormatFixture.HEADER_KEY).value(), StandardCharsets.UTF_8));
+    }
+}
