@@ -45,6 +45,19 @@ and a mismatch of settings gets a message instead of a TLS error.
 The verifiers in the bucket's snapshots are not encrypted. A key from the cluster secret would make a restore depend on the secret of the
 snapshot's time, and a reader of the bucket has the records anyway.
 
+## Cost without TLS
+
+A plaintext Produce request gains a few branches and no allocation. The commit 54560e8 was compared with its parent on the fleet workload
+at 30,000 records/s, for 20 s after 45 s of warm-up, the parent first each time:
+
+| Pair | Broker CPU-s/GB, before and after | Shard thread cores | p99 ms | Cores that other programs used |
+|---|---|---|---|---|
+| 1 | 88.1, 94.4 | 2.10, 2.19 | 17, 39 | 6 |
+| 2 | 89.2, 92.8 | 2.14, 2.16 | 60, 29 | 15 |
+
+Both pairs show more CPU time, by 4 to 7% in all and 1 to 4% on the shards. The added code cannot explain 3 to 6 microseconds per request,
+but two pairs in one order on a busy machine do not exclude it either. A third pair was not run.
+
 ## What the fuzzers found
 
 | Input | Effect | Found after |
