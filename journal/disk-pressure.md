@@ -27,3 +27,10 @@ are throttled, then refused, and accepted again within seconds of the store's re
 **Two traps.** Open segments cannot be uploaded, and 200 of them can exceed a small disk while the store is healthy; so
 pressure closes them, but only in partitions that have no closed segment waiting. And early eviction during an outage cannot
 read a manifest page to compare checksums; so each replica compares a segment as soon as its entry appears, and remembers the entry.
+
+## The system test on a slow machine
+
+The test that limits uploads to 80% of ingest once timed out before any throttling, at a load average of 100 on 15 CPUs. No store
+call had failed. Its limit was 80% of the producer's intended rate, so a producer that the machine slows by a fifth builds no backlog;
+the rate of that run was not recorded. The test now measures the ingest, and halves the limit after each 20 s in which too little
+backlog forms. At the full rate nothing changes, and the total timeout is the same. It passes with the producer paced at half its rate.

@@ -11,6 +11,7 @@ import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ class DiskPressureScenariosTest extends ScenarioFixture {
     private static final long CAPACITY_BYTES = 32 << 20;
     private static final int PARTITION_COUNT = 4;
     private static final int RECORDS_PER_SECOND = 6000;
+    private static final int UPLOAD_RECORDS_PER_SECOND = RECORDS_PER_SECOND * 8 / 10;
+    private static final int INGEST_WINDOW_SECONDS = 20;
+    private static final int MAX_INGEST_WINDOW_COUNT = 6;
 
     private List<TopicPartition> partitions;
     private BackgroundTask diskMonitor;
@@ -75,17 +79,12 @@ class DiskPressureScenariosTest extends ScenarioFixture {
     void throttlesAndThenRefusesProducersWhenUploadsFallBehind() throws Exception {
         double storedRatio =
                 view.sumMetric("tiering_stored_bytes_total") / view.sumMetric("tiering_uploaded_bytes_total");
-        bucket.setRules(
-                FaultRule.limitUploads((long) (0.8 * RECORDS_PER_SECOND * RecordHistory.VALUE_BYTES * storedRatio)));
+        limitUploads(UPLOAD_RECORDS_PER_SECOND, storedRatio);
         BackgroundTask consumer = traffic.startConsumer(partitions);
         KafkaProducer<String, String> stockProducer = traffic.createProducer(Map.of("batch.size", 65_536));
         BackgroundTask producer = startPacedProducer(stockProducer);
 
-        waitUntil(
-                "the producer is throttled",
-                () -> stockProducer.metrics().entrySet().stream()
-                        .anyMatch(metric -> metric.getKey().name().equals("produce-throttle-time-max")
-                                && (double) metric.getValue().metricValue() > 0));
+        int uploadRecordsPerSecond = waitForThrottling(stockProducer, storedRatio);
         producer.waitForSteps(10);
 
         // Throttling alone holds a cooperative producer at the upload rate, so a refusal needs others.
@@ -97,6 +96,9 @@ class DiskPressureScenariosTest extends ScenarioFixture {
             writer.stop();
         }
         producer.stop();
+        if (uploadRecordsPerSecond < UPLOAD_RECORDS_PER_SECOND) {
+            limitUploads(UPLOAD_RECORDS_PER_SECOND, storedRatio);
+        }
         waitForDrainedBacklog();
 
         producer = startPacedProducer(stockProducer);
@@ -112,6 +114,45 @@ class DiskPressureScenariosTest extends ScenarioFixture {
         consumer.stop();
         diskMonitor.stop();
         verifyHistory();
+    }
+
+    /**
+     * Waits until {@code producer} is throttled, and returns the upload limit in records per second. On a loaded machine
+     * the producer stays below its rate, and no backlog forms; the limit is halved after each such window.
+     */
+    private int waitForThrottling(KafkaProducer<String, String> producer, double storedRatio) throws Exception {
+        int uploadRecordsPerSecond = UPLOAD_RECORDS_PER_SECOND;
+        List<Long> ingestRates = new ArrayList<>();
+        while (ingestRates.size() < MAX_INGEST_WINDOW_COUNT) {
+            long initialRecordCount = countWrittenRecords();
+            long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(INGEST_WINDOW_SECONDS);
+            waitUntil("the ingest window ends", () -> isThrottled(producer) || System.nanoTime() - endNanos >= 0);
+            if (isThrottled(producer)) {
+                return uploadRecordsPerSecond;
+            }
+            ingestRates.add((countWrittenRecords() - initialRecordCount) / INGEST_WINDOW_SECONDS);
+            if (ingestRates.getLast() - uploadRecordsPerSecond < RECORDS_PER_SECOND / 10) {
+                uploadRecordsPerSecond /= 2;
+                limitUploads(uploadRecordsPerSecond, storedRatio);
+            }
+        }
+        throw new AssertionError("The producer was not throttled: ingestRates=%s, uploadRecordsPerSecond=%d"
+                .formatted(ingestRates, uploadRecordsPerSecond));
+    }
+
+    private static boolean isThrottled(KafkaProducer<String, String> producer) {
+        return producer.metrics().entrySet().stream()
+                .anyMatch(metric -> metric.getKey().name().equals("produce-throttle-time-max")
+                        && (double) metric.getValue().metricValue() > 0);
+    }
+
+    /** Replacing the limit also lets the uploads in flight finish at full speed. */
+    private void limitUploads(int recordsPerSecond, double storedRatio) throws IOException {
+        bucket.setRules(FaultRule.limitUploads((long) (storedRatio * recordsPerSecond * RecordHistory.VALUE_BYTES)));
+    }
+
+    private long countWrittenRecords() {
+        return partitions.stream().mapToLong(history::getEndOffset).sum();
     }
 
     /** Starts writers that ignore throttling, so that only the refusal protects the disks. */
