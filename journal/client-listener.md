@@ -13,6 +13,7 @@ No alternative below was built, so none has a measured gain of its own.
 - **Connections run on the shards' event loops**, and move to the shard that they write to after two consecutive requests.
   The required count grows eightfold with each move, because a sticky partitioner would otherwise move its connection back
   and forth. A busy connection is never idle, so a pending move holds new requests back until those in flight have finished.
+  Infrequent writers now move to the shard's [connection loop](request-path.md) instead.
 - **One read buffer per shard.** Complete frames are slices of it, and it restarts at index 0 when no slice is in use.
   Netty's frame decoder was rejected because it cumulates by copying, and a buffer per connection because of 60,000 idle ones.
 - **An incomplete frame gets a private buffer that the socket is read into.** Allocating the announced size would let six

@@ -130,7 +130,8 @@ So an upload is zstd. Its parameters gain nothing: level 1 compresses 548 MB/s a
 minimum match of 5 to 7 give 490 to 570 MB/s (best of five). Level -1 gives 642 MB/s and stores 47% more. Nothing was changed.
 
 During a store outage, each upload retried by itself. With 1 MiB segments, the S3 client's threads of three brokers went from 0.13 to 1.07
-cores. A broker now sends four probes a second: in the simulated test with 40 uploads, at most 41 calls in 10 s instead of 207.
+cores. The first fix sent four probes a second: in the simulated test with 40 uploads, at most 41 calls in 10 s instead of 207.
+[Circuit breakers](store-outage.md) replaced it.
 
 ## Tests
 

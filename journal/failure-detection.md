@@ -8,7 +8,7 @@ paused or changed.
   is one status frame a second from each controller, which the broker compares with the previous one without decoding it.
 - **Silence is measured in running time.** A tick of 50 ms adds at most 100 ms, so a pause of the controller does not count.
 - **A closed connection is not always a crash.** A broker closes a connection after 3 s of silence. If the controller was paused and
-  is still the leader, it would then fence every broker. For 1 s after a stall, a close counts only as silence. A farewell message was
+  is still the leader, it would then fence every broker. For 1 s after a stall, a close counts only as silence. A message before the close was
   rejected, because a reset can discard it.
 - **An unknown outcome ends the leadership**, with its sessions and queues. The alternative, deciding the open requests again after a
   fence entry, needs a second path for every kind of proposal; brokers must handle unknown outcomes anyway.

@@ -52,6 +52,7 @@ that had just been replaced.
 
 ## Measurements
 
-The figures are in `docs/consumer-groups.md`. They come from an overloaded machine. The two runs with the lowest commit rates had all four
-rebalances above 5 s; the cause was not profiled. In the last three runs the benchmark's own JVM used
-446 s of processor time, and the three brokers together 263 s, including the creation of 9,000 replicas.
+The [published figures](../docs/consumer-groups.md#speed) come from idle CPUs. The first measurements were on an overloaded machine. There the
+two runs with the lowest commit rates had all four rebalances above 5 s; the cause was not profiled. In the last three of those runs the
+benchmark's own JVM used 446 s of processor time, and the three brokers together 263 s,
+including the creation of 9,000 replicas.

@@ -24,15 +24,15 @@ for their connection to be closed.
 
 ## Review against S3's documented behavior
 
-The SDK's classes named here were read in version 2.59.7, except the two marked with *, whose source jars were not available; those
+The SDK's classes named here were read in version 2.59.7, except the two marked with \*, whose source jars were not available; those
 were read in the SDK's repository, at another commit. Nothing was run against Amazon S3 itself.
 
 | Fact | What the client does | Test |
 |---|---|---|
 | The SDK adds its own retry conditions unless `useClientDefaults` is false (`AwsDefaultClientBuilder`, `RetryableStage`) | Sets it to false, so a 500 or a 503 reaches the caller after one request | `S3ResponseTest` |
 | A call's timeout interrupts its thread and spans all attempts (`ApiCallTimeoutTrackingStage`) | Reads the body inside a response transformer, so that the timeout covers it | `S3ObjectStoreFaultTest` |
-| A 200 can have an error body, which the SDK raises for operations without a streamed result (`AwsS3ProtocolFactory`*) | Also requires a field of each result: the SDK takes an empty body for success | Both |
-| A repeated completion can get `NoSuchUpload`; a HEAD's 404 has no body, and the SDK names it `NoSuchKey` (`ExceptionTranslationInterceptor`*) | Resolves it with HEAD | `ObjectStoreContract` |
+| A 200 can have an error body, which the SDK raises for operations without a streamed result (`AwsS3ProtocolFactory`\*) | Also requires a field of each result: the SDK takes an empty body for success | Both |
+| A repeated completion can get `NoSuchUpload`; a HEAD's 404 has no body, and the SDK names it `NoSuchKey` (`ExceptionTranslationInterceptor`\*) | Resolves it with HEAD | `ObjectStoreContract` |
 | Listings have pages, and can be invalid XML | Follows tokens and markers, and fails on a truncated page without one | `S3ResponseTest`, `ObjectStoreContract` |
 | DeleteObjects has a result for each key | Counts only a key with its own positive result | `S3ResponseTest` |
 | A conditional PUT gets 412, also on a retry of its own success, or 409 | A 412 makes `restore` claim the next generation, which only skips a number. A 409 is a failure | `S3ResponseTest`, `ObjectStoreContract` |

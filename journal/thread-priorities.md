@@ -25,7 +25,7 @@ One core, shared by a busy loop in another process and a JVM with two spinning t
 
 `BACKGROUND` is nice +6 (at first +3; see [the request path](request-path.md), also for the time slices of live threads) and `COLD` nice +10, both with `SCHED_BATCH` so that they do not preempt a live thread when they wake up.
 `SCHED_IDLE` could stop a broker for as long as the failure detector's timeout. The effect of these values on live latency during a
-replay has not been measured here; cold work also has budgets of its own.
+replay was not measured in isolation; cold work also has budgets of its own. [Replay and rebuild](replay-rebuild.md) measures them together.
 
 A thread inherits its creator's nice value and cannot lower it again without privileges, so workers and event loops start their threads
 when they are created, not on the first task.
