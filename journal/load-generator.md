@@ -39,3 +39,23 @@ competed with other programs and with the fake cluster for CPUs; their lag has n
 - KIP-1023 (`follower.fetch.last.tiered.offset.enable`) looked like the fair setting for a rebuild. With it, the erased broker retried
   the idle, completely uploaded partitions for the 40 s that we waited, with "the leader does not know the earliest pending
   upload offset". It is off; with 10 s of local retention it would save little.
+
+## Tuning the Kafka peer
+
+Kafka first reached only 11,000 records/s on fleet and 25,000 on gateway, where 18,000 and 60,000 were expected. Its p99 was 50 to 60 ms
+even at low rates, which points to pauses rather than to capacity. The safepoint log showed a G1 pause of 35 to 60 ms every 8 s in each
+broker. A tenuring threshold of 1, set together with huge pages, cut the pauses to 10 ms, so they were probably spent on copying the
+start-up objects again. Each row is one run; the first four ran beside a second cluster on the same machine.
+
+| Change | fleet p99 in ms | gateway p99 in ms |
+|---|---|---|
+| None | 58 to 69 at 14,000/s | 82 to 86 at 40,000/s |
+| Memory touched before the run (kept for all later runs) | 61 | 67 to 75; at 60,000/s, 68 to 97 instead of over 1,200 |
+| Huge pages | 53 | 61 to 68 |
+| `replica.fetch.min.bytes` of 1 MiB with a 2 ms wait | over 590 | 87 to 89 |
+| G1, huge pages, tenuring threshold 1 | 38 at 14,000/s; 881 at 18,000/s | 53 at 45,000/s; 58 at 60,000/s |
+| Parallel collector and compact object headers as well (chosen) | 28 at 14,000/s and at 18,000/s | 42 at 45,000/s; 49 at 60,000/s |
+
+In the last run the generator also had the parallel collector. With ZGC in the generator, the later searches found 18,000 on fleet but only
+41,000 on gateway, so that difference, or the host, may account for part of the gateway gain. On gateway at 40,000/s, ZGC in the brokers
+(73 ms), two replica fetchers (83 ms), and 1 or 3 network threads (77 and 81 ms) did not help.
