@@ -9,7 +9,7 @@ import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.replication.ShardContext;
+import io.tierlog.replication.ReplicationContext;
 import io.tierlog.replication.ShardReplication;
 import io.tierlog.storage.DiskStorage;
 import io.tierlog.storage.LocalStorage;
@@ -78,7 +78,7 @@ public final class Broker {
             ShardTiering shardTiering = tiering.createShardTiering(loops.get(index));
             shards.add(new Shard(
                     index,
-                    new ShardContext(
+                    new ReplicationContext(
                             config.brokerId(),
                             environment,
                             loops.get(index),

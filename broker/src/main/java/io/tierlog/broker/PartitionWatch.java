@@ -85,9 +85,9 @@ final class PartitionWatch {
     }
 
     /** Adds this partition's result to {@code round}, and returns whether the next round must examine it again. */
-    boolean examinePartition(FetchRound round) {
+    boolean evaluatePartition(FetchRound round) {
         try {
-            queued = !closed && examineReplica(resolveReplica(), round);
+            queued = !closed && evaluateReplica(resolveReplica(), round);
         } catch (RequestException e) {
             round.markUrgent();
             addError(round, e.getError());
@@ -105,7 +105,7 @@ final class PartitionWatch {
         return replica;
     }
 
-    private boolean examineReplica(Replica current, FetchRound round) {
+    private boolean evaluateReplica(Replica current, FetchRound round) {
         ReadSession.FetchOptions options = round.getOptions();
         boolean hasRack = options.allowFollower() && !options.clientRack().isEmpty();
         if (hasRack && current.isReadableFollower()) {
@@ -141,7 +141,7 @@ final class PartitionWatch {
         if (current.isReadOnlyLeader()
                 ? offset > current.getHighWatermark()
                 : offset > current.getLog().getEndOffset()) {
-            return examineOffsetAboveLog(current, round);
+            return evaluateOffsetAboveLog(current, round);
         }
         int preferredReplicaId = writer != null && hasRack ? findPreferredReplica(current, options.clientRack()) : -1;
         if (preferredReplicaId >= 0) {
@@ -193,7 +193,7 @@ final class PartitionWatch {
     }
 
     /** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
-    private boolean examineOffsetAboveLog(Replica current, FetchRound round) {
+    private boolean evaluateOffsetAboveLog(Replica current, FetchRound round) {
         PartitionWriter writer = current.getWriter();
         if (confirmation != null && confirmation.isDone()) {
             boolean proven = !confirmation.isCompletedExceptionally()

@@ -43,7 +43,7 @@ final class SessionPart {
         for (int remaining = changedWatches.size(); remaining > 0; remaining--) {
             PartitionWatch watch = changedWatches.removeFirst();
             long previousBytes = round.getRecordBytes();
-            if (watch.examinePartition(round)) {
+            if (watch.evaluatePartition(round)) {
                 (round.takesRecords() && round.getRecordBytes() > previousBytes ? servedWatches : changedWatches)
                         .add(watch);
             }

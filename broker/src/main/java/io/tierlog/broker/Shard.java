@@ -7,7 +7,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
-import io.tierlog.replication.ShardContext;
+import io.tierlog.replication.ReplicationContext;
 import io.tierlog.replication.ShardReplication;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.tiering.ShardTiering;
@@ -29,7 +29,7 @@ final class Shard {
 
     private final int index;
     private final int shardCount;
-    private final ShardContext context;
+    private final ReplicationContext context;
     private final ShardTiering tiering;
     private final ShardReplication replication;
     private final AppendQueue appendQueue;
@@ -38,7 +38,7 @@ final class Shard {
 
     private @Nullable MetadataImage image;
 
-    Shard(int index, ShardContext context, ShardTiering tiering, BrokerConfig config) {
+    Shard(int index, ReplicationContext context, ShardTiering tiering, BrokerConfig config) {
         this.index = index;
         this.shardCount = config.shardCount();
         this.context = context;
@@ -52,7 +52,7 @@ final class Shard {
         return index;
     }
 
-    ShardContext getContext() {
+    ReplicationContext getContext() {
         return context;
     }
 

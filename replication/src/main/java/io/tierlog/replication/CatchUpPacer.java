@@ -49,7 +49,7 @@ final class CatchUpPacer {
     }
 
     /** Corrects a reservation; {@code unusedBytes} is negative after one batch that exceeded it. */
-    void refundBytes(int unusedBytes) {
+    void releaseReservedBytes(int unusedBytes) {
         nextReadNanos -= convertToNanos(unusedBytes);
     }
 

@@ -28,7 +28,7 @@ final class FollowerStream implements ConnectionHandler {
     private static final int SPACE_TIMEOUT_TICKS = 100;
 
     private final ShardReplication shard;
-    private final ShardContext context;
+    private final ReplicationContext context;
     private final Endpoint address;
     private final int leaderShardIndex;
     private final IntObjectHashMap<PartitionFollower> followers = new IntObjectHashMap<>();

@@ -5,7 +5,7 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.ZstdCodec;
 
 /**
- * Compresses the frames of one leader stream while that pays. Replication is two thirds of a broker's traffic; see
+ * Compresses the frames of one leader stream while they shrink. Replication is two thirds of a broker's traffic; see
  * journal/full-scale.md. Owned by the shard's event loop.
  */
 final class FrameCompressor {

@@ -224,7 +224,7 @@ final class IsrManager {
 
     private void sendProposal(ControllerRequest.AlterPartition request) {
         proposalInFlight = true;
-        ShardContext context = shard.getContext();
+        ReplicationContext context = shard.getContext();
         context.loop()
                 .handleCompletion(
                         context.controller().sendRequest(request),

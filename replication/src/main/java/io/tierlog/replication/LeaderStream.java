@@ -38,7 +38,7 @@ final class LeaderStream implements ConnectionHandler {
     private record PendingSubscription(int handle, int leaderEpoch, LogPosition position) {}
 
     private final ShardReplication shard;
-    private final ShardContext context;
+    private final ReplicationContext context;
     private final Connection connection;
     private final CatchUpPacer catchUpPacer;
     private final IntObjectHashMap<Subscription> subscriptions = new IntObjectHashMap<>();
@@ -259,7 +259,7 @@ final class LeaderStream implements ConnectionHandler {
             (urgent ? urgentDiskQueue : diskQueue).removeFirst().readFromDisk(sizeBytes -> {
                 diskReadCount--;
                 if (!urgent) {
-                    catchUpPacer.refundBytes(context.maxRangeBytes() - sizeBytes);
+                    catchUpPacer.releaseReservedBytes(context.maxRangeBytes() - sizeBytes);
                 }
                 shard.requestFlush();
             });

@@ -209,7 +209,7 @@ public final class PartitionLeader {
             return;
         }
         if (isr.isMember(follower) || replica.getState().eligibleReplicas().contains(follower.getBrokerId())) {
-            ShardContext context = shard.getContext();
+            ReplicationContext context = shard.getContext();
             context.controller()
                     .sendRequest(new ControllerRequest.WithdrawReplica(
                             log.getPartitionId(), leaderEpoch, context.brokerId()));

@@ -22,7 +22,7 @@ final class RepairSource implements ConnectionHandler {
     private static final int REQUEST_BYTES = 58;
 
     private final ShardReplication shard;
-    private final ShardContext context;
+    private final ReplicationContext context;
     private final Connection connection;
     private boolean reading;
 

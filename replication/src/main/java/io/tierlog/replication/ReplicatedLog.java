@@ -48,7 +48,7 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
     private final ShardReplication shard;
-    private final ShardContext context;
+    private final ReplicationContext context;
     private final ReplicaLog log;
     private final Listener listener;
     private Topic topic;

@@ -28,7 +28,7 @@ final class SegmentRepairer {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final ShardReplication shard;
-    private final ShardContext context;
+    private final ReplicationContext context;
     private final ReplicatedLog replica;
     private final ReplicaLog log;
     private boolean running;

@@ -34,7 +34,7 @@ public final class ShardReplication {
     /** Identifies the shard of one start of a leader. */
     private record StreamKey(int brokerId, long brokerEpoch, int shardIndex) {}
 
-    private final ShardContext context;
+    private final ReplicationContext context;
     private final ZstdCodec codec;
     private final Pacing pacing = new Pacing();
     private final ResignationBackoff resignationBackoff = new ResignationBackoff();
@@ -51,7 +51,7 @@ public final class ShardReplication {
     private long lastFlushNanos;
     private boolean flushScheduled;
 
-    public ShardReplication(ShardContext context) {
+    public ShardReplication(ReplicationContext context) {
         this.context = context;
         this.codec = new ZstdCodec(context.environment().allocator());
         Metrics metrics = context.environment().metrics();
@@ -111,7 +111,7 @@ public final class ShardReplication {
         leaders.forEach(PartitionLeader::onTick);
     }
 
-    ShardContext getContext() {
+    ReplicationContext getContext() {
         return context;
     }
 

@@ -19,7 +19,7 @@ import java.util.function.IntConsumer;
 final class Subscription {
     private static final Duration READ_RETRY_INTERVAL = Duration.ofMillis(200);
 
-    private final ShardContext context;
+    private final ReplicationContext context;
     private final LeaderStream stream;
     private final int handle;
     private final PartitionLeader leader;
@@ -40,7 +40,11 @@ final class Subscription {
     private boolean ended;
 
     Subscription(
-            ShardContext context, LeaderStream stream, int handle, PartitionLeader leader, FollowerProgress follower) {
+            ReplicationContext context,
+            LeaderStream stream,
+            int handle,
+            PartitionLeader leader,
+            FollowerProgress follower) {
         this.context = context;
         this.stream = stream;
         this.handle = handle;

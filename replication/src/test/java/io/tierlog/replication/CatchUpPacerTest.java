@@ -39,7 +39,7 @@ class CatchUpPacerTest {
     void chargesOnlyTheBytesThatWereRead() {
         CatchUpPacer pacer = new CatchUpPacer(0);
         assertThat(pacer.reserveRead(READ_BYTES, 0)).isZero();
-        pacer.refundBytes(READ_BYTES - 4000);
+        pacer.releaseReservedBytes(READ_BYTES - 4000);
         assertThat(pacer.reserveRead(READ_BYTES, 0)).isBetween(MILLISECOND - 1, MILLISECOND + 1);
     }
 

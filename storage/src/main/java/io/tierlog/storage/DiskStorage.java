@@ -8,10 +8,10 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.storage.directory.DataDirectory;
 import io.tierlog.storage.directory.DirectoryMetadata;
 import io.tierlog.storage.log.Checkpoint;
-import io.tierlog.storage.log.ShardContext;
 import io.tierlog.storage.log.ShardLogStore;
 import io.tierlog.storage.log.ShardPaths;
 import io.tierlog.storage.log.ShardRecovery;
+import io.tierlog.storage.log.StorageContext;
 import io.tierlog.storage.segment.SegmentIo;
 import io.tierlog.storage.segment.SpareFiles;
 import java.io.IOException;
@@ -60,8 +60,8 @@ public final class DiskStorage implements LocalStorage {
                 new SpareFiles(environment, config, directory.getSpareDirectory(), shardLoops.getFirst());
         spareFiles.expireExistingFiles();
         SegmentIo segmentIo = SegmentIo.create(environment, config, spareFiles);
-        List<ShardContext> contexts = IntStream.range(0, config.shardCount())
-                .mapToObj(index -> ShardContext.create(environment, config, segmentIo, shardLoops.get(index), index))
+        List<StorageContext> contexts = IntStream.range(0, config.shardCount())
+                .mapToObj(index -> StorageContext.create(environment, config, segmentIo, shardLoops.get(index), index))
                 .toList();
         long startNanos = environment.clock().getMonotonicNanos();
         DiskStorage storage;
@@ -121,7 +121,7 @@ public final class DiskStorage implements LocalStorage {
 
     /** Intact WALs with the configured layout continue. Any others are replayed, and then replaced by new ones. */
     private static DiskStorage recoverDirectory(
-            DataDirectory directory, StorageConfig config, List<ShardContext> contexts) throws IOException {
+            DataDirectory directory, StorageConfig config, List<StorageContext> contexts) throws IOException {
         DirectoryMetadata metadata = directory.loadMetadata();
         List<ShardRecovery.Result> results = recoverShards(directory, metadata, contexts);
         if (hasDamage(results) || !metadata.applyLayout(config).equals(config)) {
@@ -145,18 +145,18 @@ public final class DiskStorage implements LocalStorage {
     }
 
     private static List<ShardRecovery.Result> recoverShards(
-            DataDirectory directory, DirectoryMetadata metadata, List<ShardContext> contexts) {
+            DataDirectory directory, DirectoryMetadata metadata, List<StorageContext> contexts) {
         List<Supplier<ShardRecovery.Result>> tasks = new ArrayList<>();
         for (int shardIndex = 0; shardIndex < metadata.shardCount(); shardIndex++) {
             // A shard of an old layout is never started, so it may borrow any context.
-            ShardContext context = contexts.get(shardIndex % contexts.size());
+            StorageContext context = contexts.get(shardIndex % contexts.size());
             ShardPaths paths = directory.getShardPaths(metadata, shardIndex);
             tasks.add(() -> recoverShard(context.withConfig(metadata.applyLayout(context.config())), paths));
         }
         return contexts.getFirst().environment().threads().runAll(tasks);
     }
 
-    private static ShardRecovery.Result recoverShard(ShardContext context, ShardPaths paths) {
+    private static ShardRecovery.Result recoverShard(StorageContext context, ShardPaths paths) {
         try {
             ShardRecovery.Result result = ShardRecovery.recoverShard(context, paths);
             if (result.damage() != null) {

@@ -5,11 +5,11 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.storage.LocalStorage;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.format.BlockCodec;
+import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
-import io.tierlog.tiering.resource.StoreHealth;
-import io.tierlog.tiering.resource.TieringContext;
 import io.tierlog.tiering.scrub.Scrubber;
 import io.tierlog.tiering.upload.UploadResources;
 import io.tierlog.tiering.verify.HistoryVerifier;
@@ -48,7 +48,7 @@ public final class BrokerTiering {
 
     /** Returns the tiering of the shard that runs on {@code loop}. */
     public ShardTiering createShardTiering(EventLoop loop) {
-        TieringShard shard = new TieringShard(context, diskMonitor, uploadResources, coldReads, scrubber, loop);
+        TieringScheduler shard = new TieringScheduler(context, diskMonitor, uploadResources, coldReads, scrubber, loop);
         scrubber.startShard(loop, shard.getReplicas());
         coldReads.addShardLoop(loop);
         diskMonitor.addPressureListener(() -> loop.execute(shard::evaluateAllReplicas));

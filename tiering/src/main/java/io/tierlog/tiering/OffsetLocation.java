@@ -3,7 +3,7 @@ package io.tierlog.tiering;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.tiering.resource.RemoteChain;
+import io.tierlog.tiering.context.RemoteChain;
 import org.jspecify.annotations.Nullable;
 
 /** Where one replica finds an offset; a component is null if that tier does not have it. */

@@ -10,11 +10,11 @@ import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.pressure.BacklogAge;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.pressure.WriteThrottle;
 import io.tierlog.tiering.read.ReplicaReader;
-import io.tierlog.tiering.resource.RemoteChain;
 import io.tierlog.tiering.retention.LocalEviction;
 import io.tierlog.tiering.retention.RemoteRetention;
 import io.tierlog.tiering.retention.RetentionPreview;
@@ -40,7 +40,7 @@ final class TieredReplica implements TieredLog, ScrubbedReplica {
 
     private record Leadership(LeaderUploads uploads, RemoteRetention retention) {}
 
-    private final TieringShard shard;
+    private final TieringScheduler shard;
     private final ReplicaLog log;
     private final PartitionId partitionId;
     private final ReplicaReader reader;
@@ -59,7 +59,7 @@ final class TieredReplica implements TieredLog, ScrubbedReplica {
     private boolean markerCommitted;
     private boolean closed;
 
-    TieredReplica(TieringShard shard, ReplicaLog log) {
+    TieredReplica(TieringScheduler shard, ReplicaLog log) {
         this.shard = shard;
         this.log = log;
         this.partitionId = log.getPartitionId();

@@ -78,7 +78,7 @@ public record TieringConfig(
      * Returns sizes of a few KiB, with which short simulations reach every limit. The store must accept parts of {@link
      * #partBytes}.
      */
-    public static TieringConfig createMinimal(Path dataDirectory, OptionalLong localCapacityBytes) {
+    public static TieringConfig createTiny(Path dataDirectory, OptionalLong localCapacityBytes) {
         return new TieringConfig(
                 dataDirectory,
                 localCapacityBytes,

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backlogBytes the local batches, of leaders and followers, that are not yet uploaded
  * @param usedBytes all local batches
- * @param capacityBytes the room for batches
+ * @param capacityBytes the capacity for batches
  * @param diskPressure see {@link ShardTiering#getDiskPressure}
  * @param timeUntilFullMs when writes will be refused at the backlog's recent growth rate; -1 if it does not grow
  * @param lastStoreError the last failed store call, or null

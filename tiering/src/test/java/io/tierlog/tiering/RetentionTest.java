@@ -87,12 +87,7 @@ class RetentionTest {
     @Test
     void keepsTheOffsetsTopicFromItsLogStartOffsetOn() {
         TieringFixture fixture = new TieringFixture(
-                5,
-                Topic.OFFSETS_TOPIC_NAME,
-                1,
-                TieringFixture.MINIMAL_CONFIG,
-                "local.retention.ms=0",
-                "retention.ms=1");
+                5, Topic.OFFSETS_TOPIC_NAME, 1, TieringFixture.TINY_CONFIG, "local.retention.ms=0", "retention.ms=1");
         fixture.writeSegments(0, 10, 2, 100);
         fixture.waitUntilUploaded();
         fixture.simulation.runFor(Duration.ofSeconds(10));
@@ -107,7 +102,7 @@ class RetentionTest {
         TieringFixture fixture = new TieringFixture(6, 1, "local.retention.ms=0");
         fixture.writeSegments(0, 20, 2, 50);
         fixture.waitUntilEvicted();
-        TestBroker follower = new TestBroker(fixture, "follower", TieringFixture.MINIMAL_CONFIG);
+        TestBroker follower = new TestBroker(fixture, "follower", TieringFixture.TINY_CONFIG);
         for (long offset = 0; offset < 40; offset++) {
             if (offset % 2 == 0) {
                 follower.closeSegment(0);
@@ -124,7 +119,7 @@ class RetentionTest {
         fixture.writeSegments(0, 2, 1, 50);
         fixture.writeSegments(1, 2, 1, 50);
         fixture.waitUntilEvicted();
-        TestBroker follower = new TestBroker(fixture, "follower", TieringFixture.MINIMAL_CONFIG);
+        TestBroker follower = new TestBroker(fixture, "follower", TieringFixture.TINY_CONFIG);
         follower.appendBatch(0, fixture.expectedBatches.get(0).get(0L));
         follower.closeSegment(0);
         ByteBuf divergedBatch = fixture.expectedBatches.get(1).get(1L);

@@ -181,7 +181,7 @@ class ScrubberTest {
     }
 
     private void uploadSegments(ScrubConfig config, int segmentCount, int batchCount, String... settings) {
-        fixture = new TieringFixture(1, "events", 1, TieringFixture.MINIMAL_CONFIG.withScrub(config), settings);
+        fixture = new TieringFixture(1, "events", 1, TieringFixture.TINY_CONFIG.withScrub(config), settings);
         bucket = fixture.store.getBucket();
         fixture.writeSegments(0, segmentCount, batchCount, 300);
         fixture.waitUntilUploaded();

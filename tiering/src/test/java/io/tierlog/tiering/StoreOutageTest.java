@@ -119,7 +119,7 @@ class StoreOutageTest {
                 1,
                 "events",
                 PARTITION_COUNT,
-                TieringFixture.MINIMAL_CONFIG.withScrub(scrubConfig),
+                TieringFixture.TINY_CONFIG.withScrub(scrubConfig),
                 "local.retention.ms=0");
         simulation = fixture.simulation;
         store = fixture.store;

@@ -55,7 +55,7 @@ final class TestBroker {
         startProcess();
     }
 
-    /** Appends a batch that has its offsets and epoch, and returns when there was room for it. */
+    /** Appends a batch that has its offsets and epoch, and returns when there was capacity for it. */
     void appendBatch(int partition, ByteBuf batch) {
         while (!storage.getLogStore(0).hasAppendCapacity(batch.readableBytes())) {
             fixture.simulation.runFor(Duration.ofMillis(1));

@@ -15,8 +15,8 @@ import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.format.ManifestPages;
-import io.tierlog.tiering.resource.RemoteChain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -34,7 +34,7 @@ import org.apache.kafka.common.compress.Compression;
 
 /** One topic that one simulated broker leads, and a record of everything written to it. */
 final class TieringFixture {
-    static final TieringConfig MINIMAL_CONFIG = TieringConfig.createMinimal(TestBroker.DIRECTORY, OptionalLong.empty());
+    static final TieringConfig TINY_CONFIG = TieringConfig.createTiny(TestBroker.DIRECTORY, OptionalLong.empty());
 
     final Simulation simulation;
     final RandomGenerator random;
@@ -53,7 +53,7 @@ final class TieringFixture {
 
     /** Creates the topic with {@code settings} of the form {@code name=value}. */
     TieringFixture(long seed, int partitionCount, String... settings) {
-        this(seed, "events", partitionCount, MINIMAL_CONFIG, settings);
+        this(seed, "events", partitionCount, TINY_CONFIG, settings);
     }
 
     TieringFixture(long seed, String topicName, int partitionCount, TieringConfig config, String... settings) {

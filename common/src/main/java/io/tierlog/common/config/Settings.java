@@ -155,7 +155,7 @@ final class Settings {
             Endpoint address = Endpoint.parse(fields[1]);
             if (address.port() == Endpoint.MAX_PORT) {
                 throw new IllegalArgumentException(
-                        "address=" + address + " leaves no room for Raft, which uses the next port");
+                        "address=" + address + " leaves no port for Raft, which uses the next one");
             }
             controllers.forEach((otherId, other) -> {
                 if (otherId == id) {

@@ -2,7 +2,6 @@ package io.tierlog.common.io;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -30,8 +29,7 @@ public interface EventLoop extends Executor {
             if (error == null) {
                 onSuccess.accept(value);
             } else {
-                onFailure.accept(
-                        error instanceof CompletionException && error.getCause() != null ? error.getCause() : error);
+                onFailure.accept(Futures.unwrapCause(error));
             }
         }));
     }

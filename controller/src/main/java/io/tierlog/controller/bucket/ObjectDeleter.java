@@ -1,6 +1,7 @@
 package io.tierlog.controller.bucket;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.PendingDeletion;
@@ -146,7 +147,7 @@ final class ObjectDeleter {
     }
 
     private static boolean recordFailure(Map<Long, String> failures, long deletionId, Throwable error) {
-        failures.put(deletionId, String.valueOf(error instanceof CompletionException ? error.getCause() : error));
+        failures.put(deletionId, String.valueOf(Futures.unwrapCause(error)));
         return false;
     }
 

@@ -58,7 +58,7 @@ final class RetryingStore implements ObjectReader {
     }
 
     @Override
-    public <T> CompletableFuture<T> readRange(String key, long position, int length, Decoder<T> decoder) {
+    public <T> CompletableFuture<T> readRange(String key, long position, int length, ResponseDecoder<T> decoder) {
         return readBytes(
                 () -> {
                     byte[] bytes = new byte[length];
@@ -68,11 +68,12 @@ final class RetryingStore implements ObjectReader {
     }
 
     @Override
-    public <T> CompletableFuture<T> readObject(String key, Decoder<T> decoder) {
+    public <T> CompletableFuture<T> readObject(String key, ResponseDecoder<T> decoder) {
         return readBytes(() -> store.getObject(key), decoder);
     }
 
-    private static <T> CompletableFuture<T> readBytes(Supplier<CompletableFuture<byte[]>> call, Decoder<T> decoder) {
+    private static <T> CompletableFuture<T> readBytes(
+            Supplier<CompletableFuture<byte[]>> call, ResponseDecoder<T> decoder) {
         try {
             return CompletableFuture.completedFuture(
                     retryCall(() -> call.get().thenApply(bytes -> decodeBytes(bytes, decoder))));
@@ -84,7 +85,7 @@ final class RetryingStore implements ObjectReader {
         }
     }
 
-    private static <T> T decodeBytes(byte[] bytes, Decoder<T> decoder) {
+    private static <T> T decodeBytes(byte[] bytes, ResponseDecoder<T> decoder) {
         try {
             return decoder.decodeResponse(Unpooled.wrappedBuffer(bytes));
         } catch (IOException e) {

@@ -2,12 +2,12 @@ package io.tierlog.server.operator;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.ShardServices;
 import io.tierlog.tiering.OffsetLocation;
-import io.tierlog.tiering.resource.Futures;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.io.IOException;
 import java.util.List;

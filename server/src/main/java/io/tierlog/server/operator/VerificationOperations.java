@@ -2,10 +2,10 @@ package io.tierlog.server.operator;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.server.api.ShardServices;
-import io.tierlog.tiering.resource.Futures;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
 import java.util.concurrent.CompletableFuture;

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces the byte rates of one broker. All connections that match a quota with the same names share it. A request is
- * never refused: its bytes become a debt, and its connection pauses until the debt is paid. Thread-safe.
+ * never refused: its connection pauses for the time that its excess bytes take at the quota rate. Thread-safe.
  */
 public final class ClientQuotas {
     /** Unused quota accumulates for this long. */
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Below the idle timeout of a connection. */
-    private static final long MAX_DEBT_NANOS = TimeUnit.MINUTES.toNanos(5);
+    private static final long MAX_THROTTLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -46,8 +46,8 @@ public final class ClientQuotas {
 
     private final Clock clock;
     private final LongAdder throttledRequests;
-    /** The time at which each account has paid for all of its bytes. */
-    private final ConcurrentHashMap<Account, Long> paidNanos = new ConcurrentHashMap<>();
+    /** The time at which each account has no excess bytes left. */
+    private final ConcurrentHashMap<Account, Long> throttleEndNanos = new ConcurrentHashMap<>();
 
     private final AtomicLong nextSweepNanos;
 
@@ -75,19 +75,19 @@ public final class ClientQuotas {
         long nowNanos = clock.getMonotonicNanos();
         long sweepNanos = nextSweepNanos.get();
         if (nowNanos - sweepNanos >= 0 && nextSweepNanos.compareAndSet(sweepNanos, nowNanos + SWEEP_INTERVAL_NANOS)) {
-            paidNanos.values().removeIf(timeNanos -> nowNanos - timeNanos > BURST_NANOS);
+            throttleEndNanos.values().removeIf(timeNanos -> nowNanos - timeNanos > BURST_NANOS);
         }
-        Account key = paidNanos.size() < MAX_ACCOUNT_COUNT || paidNanos.containsKey(account)
+        Account key = throttleEndNanos.size() < MAX_ACCOUNT_COUNT || throttleEndNanos.containsKey(account)
                 ? account
                 : new Account(account.quotaName(), new QuotaEntity(null, null), account.bytesPerSecond());
-        long costNanos = (long) Math.min(bytes * 1e9 / account.bytesPerSecond(), 2.0 * MAX_DEBT_NANOS);
-        long debtNanos = paidNanos.compute(key, (_, timeNanos) -> {
-                    long previousDebtNanos =
+        long costNanos = (long) Math.min(bytes * 1e9 / account.bytesPerSecond(), 2.0 * MAX_THROTTLE_NANOS);
+        long throttleNanos = throttleEndNanos.compute(key, (_, timeNanos) -> {
+                    long previousThrottleNanos =
                             timeNanos == null ? -BURST_NANOS : Math.max(timeNanos - nowNanos, -BURST_NANOS);
-                    return nowNanos + Math.min(previousDebtNanos + costNanos, MAX_DEBT_NANOS);
+                    return nowNanos + Math.min(previousThrottleNanos + costNanos, MAX_THROTTLE_NANOS);
                 })
                 - nowNanos;
-        int throttleTimeMs = (int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, debtNanos));
+        int throttleTimeMs = (int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, throttleNanos));
         if (throttleTimeMs > 0) {
             throttledRequests.increment();
         }

@@ -62,7 +62,7 @@ class ClientQuotasTest {
     }
 
     @Test
-    void limitsTheBurstToOneSecondAndTheDebtToFiveMinutes() {
+    void limitsTheBurstToOneSecondAndTheThrottleTimeToFiveMinutes() {
         setQuota(new QuotaEntity("alice", null), 1000);
         ClientQuotas.Account account = findAccount("alice", "app");
         assertThat(quotas.chargeBytes(account, 3000)).isEqualTo(2000);

@@ -89,7 +89,7 @@ public final class SimulatedBroker {
                 true,
                 shardCount,
                 StorageConfig.createTiny(DATA_DIRECTORY, shardCount, producerExpiration),
-                TieringConfig.createMinimal(DATA_DIRECTORY, capacityBytes)
+                TieringConfig.createTiny(DATA_DIRECTORY, capacityBytes)
                         .withScrub(new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
                 32 << 10);
         try {

@@ -85,7 +85,7 @@ final class FileRepair implements SegmentRepair {
                 });
     }
 
-    private void runOnWorker(ShardContext.DiskTask task, CompletableFuture<Void> result, Runnable onSuccess) {
+    private void runOnWorker(StorageContext.DiskTask task, CompletableFuture<Void> result, Runnable onSuccess) {
         CompletableFuture<Boolean> completion = store.context.checkpointWorker().submit(() -> {
             task.run();
             return true;

@@ -10,18 +10,18 @@ import java.util.ArrayDeque;
  * event loop.
  */
 final class FileTaskQueue {
-    private record DeferredTask(ShardContext.DiskTask task, Runnable onCompletion) {}
+    private record DeferredTask(StorageContext.DiskTask task, Runnable onCompletion) {}
 
-    private final ShardContext context;
+    private final StorageContext context;
     private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
     private boolean isPaused = true;
 
-    FileTaskQueue(ShardContext context) {
+    FileTaskQueue(StorageContext context) {
         this.context = context;
     }
 
     /** Runs {@code task} after all earlier ones, and then {@code onCompletion} on the event loop. */
-    void submitTask(ShardContext.DiskTask task, Runnable onCompletion) {
+    void submitTask(StorageContext.DiskTask task, Runnable onCompletion) {
         if (!isPaused) {
             context.runOrStop(context.segmentWorker(), task, onCompletion);
         } else {

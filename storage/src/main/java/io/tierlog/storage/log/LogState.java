@@ -5,7 +5,7 @@ import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.storage.format.Decoder;
+import io.tierlog.common.format.Decoder;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.segment.SegmentFile;
 import io.tierlog.storage.segment.SegmentSummary;

@@ -21,7 +21,7 @@ final class SegmentFlusher {
     /** Flushes by age keep the queue short, so that a reader's flush does not wait long. */
     private static final int MAX_BACKGROUND_WRITES = 4;
 
-    private final ShardContext context;
+    private final StorageContext context;
     private final StorageConfig config;
     private final TailRing ring;
     private final SegmentFileWriter writer;
@@ -46,7 +46,7 @@ final class SegmentFlusher {
 
     private boolean isStarted;
 
-    SegmentFlusher(ShardContext context, TailRing ring, Runnable onSpaceFreed) {
+    SegmentFlusher(StorageContext context, TailRing ring, Runnable onSpaceFreed) {
         this.context = context;
         this.config = context.config();
         this.tasks = new FileTaskQueue(context);
@@ -166,7 +166,7 @@ final class SegmentFlusher {
     }
 
     /** Runs {@code task} after all earlier file changes, and then {@code onCompletion} on the event loop. */
-    void runInOrder(ShardContext.DiskTask task, Runnable onCompletion) {
+    void runInOrder(StorageContext.DiskTask task, Runnable onCompletion) {
         tasks.submitTask(task, onCompletion);
     }
 

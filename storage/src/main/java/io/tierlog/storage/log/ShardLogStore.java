@@ -25,7 +25,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     /** Producers expire at most this fraction of their expiration time late. */
     private static final int EXPIRATION_STEPS = 64;
 
-    final ShardContext context;
+    final StorageContext context;
     final TailRing ring;
     final WalWriter wal;
     final SegmentFlusher flusher;
@@ -36,7 +36,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
 
     private final Path logsDirectory;
     private final WalFiles walFiles;
-    private final Checkpointer checkpointer;
+    private final WalCheckpointer checkpointer;
     private final LongAdder refusalCount;
     private final NavigableMap<PartitionId, DiskReplicaLog> logs = new TreeMap<>();
     private final AtomicLong logBytes = new AtomicLong();
@@ -61,7 +61,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         final List<Runnable> tasks = new ArrayList<>();
     }
 
-    ShardLogStore(ShardContext context, ShardPaths paths, WalFiles walFiles, Checkpoint checkpoint) {
+    ShardLogStore(StorageContext context, ShardPaths paths, WalFiles walFiles, Checkpoint checkpoint) {
         NodeEnvironment environment = context.environment();
         this.context = context;
         this.logsDirectory = paths.logsDirectory();
@@ -83,7 +83,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
                 context.config().ioBufferBytes(),
                 this);
         flusher = new SegmentFlusher(context, ring, this::handleFreedSpace);
-        checkpointer = new Checkpointer(context, this, paths.walDirectory(), walFiles, checkpoint.walPosition());
+        checkpointer = new WalCheckpointer(context, this, paths.walDirectory(), walFiles, checkpoint.walPosition());
     }
 
     /** Ends recovery: from now on the event loop owns the store. */
@@ -292,7 +292,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
                         < context.config().getMaxWalBytes();
     }
 
-    /** The reserve leaves room for the markers and other changes that a caller makes between its check and its append. */
+    /** The reserve leaves capacity for the markers and other changes that a caller makes between its check and its append. */
     private boolean hasRingSpace(int sizeBytes) {
         return wal.hasSpaceForBatches(sizeBytes, ring.getCapacityBytes() / 8);
     }

@@ -3,10 +3,10 @@ package io.tierlog.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.storage.batch.RecordBatches;
-import io.tierlog.storage.format.Decoder;
 import io.tierlog.storage.segment.AlignedBufferPool;
 import io.tierlog.storage.wal.WalFiles;
 import io.tierlog.storage.wal.WalReader;
@@ -37,7 +37,7 @@ public final class ShardRecovery implements WalReader.Handler {
     }
 
     /** Blocking. It throws if a write or sync fails, or if the data has a newer format. */
-    public static Result recoverShard(ShardContext context, ShardPaths paths) throws IOException {
+    public static Result recoverShard(StorageContext context, ShardPaths paths) throws IOException {
         Disk disk = context.environment().disk();
         if (disk.exists(paths.walDirectory())) {
             // The previous process may have died between a rename and its sync.

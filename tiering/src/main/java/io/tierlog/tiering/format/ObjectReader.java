@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 /** Downloads objects, in one attempt each and without a cache. Thread-safe. */
 public interface ObjectReader {
     /** Verifies a response. It may block, and the response is valid only during the call. */
-    interface Decoder<T> {
+    interface ResponseDecoder<T> {
         T decodeResponse(ByteBuf response) throws IOException;
     }
 
-    <T> CompletableFuture<T> readRange(String key, long position, int length, Decoder<T> decoder);
+    <T> CompletableFuture<T> readRange(String key, long position, int length, ResponseDecoder<T> decoder);
 
     /** Downloads a whole, small object. */
-    <T> CompletableFuture<T> readObject(String key, Decoder<T> decoder);
+    <T> CompletableFuture<T> readObject(String key, ResponseDecoder<T> decoder);
 }

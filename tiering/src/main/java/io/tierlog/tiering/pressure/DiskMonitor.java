@@ -8,7 +8,7 @@ import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.storage.LocalStorage;
 import io.tierlog.tiering.TieringConfig;
-import io.tierlog.tiering.resource.DecayingRate;
+import io.tierlog.tiering.limit.DecayingRate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -72,10 +72,10 @@ public final class DiskMonitor {
         metrics.registerGauge(
                 "tiering_backlog_bytes", "Local batch bytes that are not yet uploaded.", backlogBytes::get);
         metrics.registerGauge("tiering_local_bytes", "All local batch bytes.", storage::getLogBytes);
-        metrics.registerGauge("tiering_capacity_bytes", "The room for local batches.", this::getCapacityBytes);
+        metrics.registerGauge("tiering_capacity_bytes", "The capacity for local batches.", this::getCapacityBytes);
         metrics.registerGauge(
                 "tiering_disk_pressure",
-                "The backlog's share of its room; at 1, writes are refused.",
+                "The backlog's share of its capacity; at 1, writes are refused.",
                 this::getPressure);
         loop.execute(this::pollFileSystem);
     }

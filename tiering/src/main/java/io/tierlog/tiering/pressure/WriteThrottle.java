@@ -1,6 +1,6 @@
 package io.tierlog.tiering.pressure;
 
-import io.tierlog.tiering.resource.DecayingRate;
+import io.tierlog.tiering.limit.DecayingRate;
 import java.time.Duration;
 
 /**
@@ -12,17 +12,17 @@ public final class WriteThrottle {
     private static final double MIN_REFERENCE_BYTES_PER_SECOND = 64 << 10;
     private static final double MAX_HALVING_COUNT = 4;
     private static final long BURST_NANOS = Duration.ofMillis(50).toNanos();
-    private static final long MAX_DEBT_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long MAX_EXCESS_NANOS = Duration.ofSeconds(5).toNanos();
 
     private DecayingRate rate;
     private long uncountedBytes;
     private double referenceBytesPerSecond;
     private boolean throttling;
-    private long paidUntilNanos;
+    private long throttleEndNanos;
 
     public WriteThrottle(long nowNanos) {
         this.rate = new DecayingRate(0, nowNanos);
-        this.paidUntilNanos = nowNanos;
+        this.throttleEndNanos = nowNanos;
     }
 
     /** Counts a write below {@link DiskMonitor#THROTTLE_PRESSURE}. It is on the hot path. */
@@ -50,10 +50,10 @@ public final class WriteThrottle {
         double severity = (pressure - DiskMonitor.THROTTLE_PRESSURE) / (1 - DiskMonitor.THROTTLE_PRESSURE);
         double quotaBytesPerSecond = Math.max(MIN_REFERENCE_BYTES_PER_SECOND, referenceBytesPerSecond)
                 * StrictMath.pow(0.5, MAX_HALVING_COUNT * severity * backlogShare);
-        long debtNanos = Math.min(
-                MAX_DEBT_NANOS,
-                Math.max(0, paidUntilNanos - nowNanos) + (long) (sizeBytes * 1e9 / quotaBytesPerSecond));
-        paidUntilNanos = nowNanos + debtNanos;
-        return (int) (Math.max(0, debtNanos - BURST_NANOS) * backlogShare / 1e6);
+        long excessNanos = Math.min(
+                MAX_EXCESS_NANOS,
+                Math.max(0, throttleEndNanos - nowNanos) + (long) (sizeBytes * 1e9 / quotaBytesPerSecond));
+        throttleEndNanos = nowNanos + excessNanos;
+        return (int) (Math.max(0, excessNanos - BURST_NANOS) * backlogShare / 1e6);
     }
 }

@@ -3,7 +3,7 @@ package io.tierlog.tiering.read;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Clock;
-import io.tierlog.tiering.resource.BufferPool;
+import io.tierlog.tiering.limit.BufferPool;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Objects;

@@ -2,11 +2,11 @@ package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.format.Chunk;
 import io.tierlog.tiering.format.SegmentFooter;
 import io.tierlog.tiering.format.SortedLists;
 import io.tierlog.tiering.read.ChunkCache.ChunkKey;
-import io.tierlog.tiering.resource.TieringContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

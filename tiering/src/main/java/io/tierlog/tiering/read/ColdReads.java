@@ -3,13 +3,12 @@ package io.tierlog.tiering.read;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.storage.format.Decoder;
+import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.format.ObjectReader;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.RemoteChain;
-import io.tierlog.tiering.resource.TieringContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -68,18 +67,19 @@ public final class ColdReads {
     public ObjectReader createObjectReader(String clientKey) {
         return new ObjectReader() {
             @Override
-            public <T> CompletableFuture<T> readRange(String key, long position, int length, Decoder<T> decoder) {
+            public <T> CompletableFuture<T> readRange(
+                    String key, long position, int length, ResponseDecoder<T> decoder) {
                 return Futures.startOn(loop, () -> downloader.downloadRange(key, position, length, clientKey, decoder));
             }
 
             @Override
-            public <T> CompletableFuture<T> readObject(String key, Decoder<T> decoder) {
+            public <T> CompletableFuture<T> readObject(String key, ResponseDecoder<T> decoder) {
                 return Futures.startOn(loop, () -> downloader.downloadObject(key, clientKey, decoder));
             }
         };
     }
 
-    CompletableFuture<ByteBuf> readRemoteBatches(RemoteRead read) {
+    CompletableFuture<ByteBuf> readRemoteBatches(RemoteReadRequest read) {
         return reader.readBatches(read);
     }
 

@@ -5,12 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.tiering.format.ObjectReader.Decoder;
-import io.tierlog.tiering.resource.BufferPool;
-import io.tierlog.tiering.resource.FairBudget;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.StoreHealth;
-import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.common.io.Futures;
+import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.format.ObjectReader.ResponseDecoder;
+import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.limit.BufferPool;
+import io.tierlog.tiering.limit.FairBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -52,7 +52,7 @@ final class Downloader {
     }
 
     <T> CompletableFuture<T> downloadRange(
-            String key, long position, int length, String clientKey, Decoder<T> decoder) {
+            String key, long position, int length, String clientKey, ResponseDecoder<T> decoder) {
         Supplier<CompletableFuture<ByteBuf>> call = () -> {
             ByteBuf buffer = buffers.acquireBuffer(length);
             return context.store()
@@ -68,7 +68,7 @@ final class Downloader {
     }
 
     /** Downloads a whole, small object. */
-    <T> CompletableFuture<T> downloadObject(String key, String clientKey, Decoder<T> decoder) {
+    <T> CompletableFuture<T> downloadObject(String key, String clientKey, ResponseDecoder<T> decoder) {
         Supplier<CompletableFuture<ByteBuf>> call =
                 () -> context.store().getObject(key).thenApply(Unpooled::wrappedBuffer);
         return download(new Request(key, 0, context.config().chunkBytes(), clientKey, call, ByteBuf::release), decoder);
@@ -82,7 +82,7 @@ final class Downloader {
             Supplier<CompletableFuture<ByteBuf>> call,
             Consumer<ByteBuf> releaseResponse) {}
 
-    private <T> CompletableFuture<T> download(Request request, Decoder<T> decoder) {
+    private <T> CompletableFuture<T> download(Request request, ResponseDecoder<T> decoder) {
         long weight = Math.max(
                 BufferPool.computeCapacityBytes(request.length()),
                 context.config().downloadMemoryBytes() / MAX_REQUEST_COUNT);

@@ -3,11 +3,11 @@ package io.tierlog.tiering.read;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.tiering.TieringConfig;
+import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.format.Chunk;
 import io.tierlog.tiering.format.SegmentFooter;
-import io.tierlog.tiering.resource.DecayingRate;
-import io.tierlog.tiering.resource.RemoteChain;
-import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.tiering.limit.DecayingRate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -72,7 +72,11 @@ final class ReadAhead {
 
     /** Records that {@code read} returned {@code sizeBytes} of one segment, up to {@code endOffset}, and downloads ahead. */
     void recordRead(
-            RemoteRead read, @Nullable ReadStream previous, SegmentFooter footer, long endOffset, int sizeBytes) {
+            RemoteReadRequest read,
+            @Nullable ReadStream previous,
+            SegmentFooter footer,
+            long endOffset,
+            int sizeBytes) {
         TieringConfig config = context.config();
         long nowNanos = context.getMonotonicNanos();
         long position = findChunkPosition(footer, endOffset);
@@ -117,7 +121,7 @@ final class ReadAhead {
      * Starts to download {@code length} uncompressed bytes at {@code position}, counted from the segment that starts at
      * {@code segmentOffset}, and returns how many of them exist in the entries that are known now.
      */
-    private long requestRange(RemoteRead read, long segmentOffset, long position, long length) {
+    private long requestRange(RemoteReadRequest read, long segmentOffset, long position, long length) {
         long offset = segmentOffset;
         long segmentPosition = 0;
         while (segmentPosition < position + length && offset < read.readAheadLimitOffset()) {

@@ -4,11 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.format.SegmentFooter;
-import io.tierlog.tiering.resource.FairBudget;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.tiering.limit.FairBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -62,7 +62,7 @@ final class RemoteReader {
     }
 
     /** Returns batches of one segment. Thread-safe. */
-    CompletableFuture<ByteBuf> readBatches(RemoteRead read) {
+    CompletableFuture<ByteBuf> readBatches(RemoteReadRequest read) {
         return admitRead(
                 read.clientKey(),
                 read.maxBytes(),
@@ -73,7 +73,7 @@ final class RemoteReader {
                         .exceptionallyCompose(error -> retryFirstChunk(read, error)));
     }
 
-    private CompletableFuture<ByteBuf> retryFirstChunk(RemoteRead read, Throwable error) {
+    private CompletableFuture<ByteBuf> retryFirstChunk(RemoteReadRequest read, Throwable error) {
         if (!(Futures.unwrapCause(error) instanceof CorruptDataException)) {
             return CompletableFuture.failedFuture(error);
         }
@@ -81,7 +81,7 @@ final class RemoteReader {
                 .thenCompose(footer -> deliverChunks(read, footer, null));
     }
 
-    private CompletableFuture<ByteBuf> readSegment(RemoteRead read, SegmentFooter footer) {
+    private CompletableFuture<ByteBuf> readSegment(RemoteReadRequest read, SegmentFooter footer) {
         ReadAhead.ReadStream stream = readAhead.findStream(read.chain().partitionId(), read.offset());
         if (stream != null) {
             // A first read downloads one chunk, and each further one at most as much as the stream has read.
@@ -94,7 +94,7 @@ final class RemoteReader {
     }
 
     private CompletableFuture<ByteBuf> deliverChunks(
-            RemoteRead read, SegmentFooter footer, ReadAhead.@Nullable ReadStream stream) {
+            RemoteReadRequest read, SegmentFooter footer, ReadAhead.@Nullable ReadStream stream) {
         int firstIndex = footer.findChunkIndex(read.offset());
         return loader.retainChunks(
                         footer, firstIndex, Math.max(1, read.maxBytes()), read.limitOffset(), read.clientKey())
@@ -115,12 +115,12 @@ final class RemoteReader {
 
     /** Selects the batches of one read from consecutive chunks. */
     private final class BatchSelection {
-        private final RemoteRead read;
+        private final RemoteReadRequest read;
         private int sizeBytes;
         private boolean complete;
         long endOffset;
 
-        BatchSelection(RemoteRead read) {
+        BatchSelection(RemoteReadRequest read) {
             this.read = read;
         }
 

@@ -3,13 +3,13 @@ package io.tierlog.tiering.read;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.TimestampMatch;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.ReplicaContext;
-import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringContext;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,7 +115,7 @@ public final class ReplicaReader {
         long readAheadLimitOffset = remoteOnly || offset >= log.getStartOffset()
                 ? limitOffset
                 : Math.min(limitOffset, log.getStartOffset());
-        return coldReads.readRemoteBatches(new RemoteRead(
+        return coldReads.readRemoteBatches(new RemoteReadRequest(
                 replica.getChain(), offset, limitOffset, maxBytes, readAheadLimitOffset, clientKey, isAbandoned));
     }
 

@@ -2,7 +2,7 @@ package io.tierlog.tiering.read;
 
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
-import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.tiering.context.TieringContext;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;

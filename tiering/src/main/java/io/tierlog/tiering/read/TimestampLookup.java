@@ -1,14 +1,14 @@
 package io.tierlog.tiering.read;
 
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.SegmentReader;
 import io.tierlog.storage.TimestampMatch;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.RemoteChain;
-import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.context.ReplicaContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -3,9 +3,9 @@ package io.tierlog.tiering.retention;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.read.ColdReads;
-import io.tierlog.tiering.resource.ReplicaContext;
-import io.tierlog.tiering.resource.TieringContext;
 
 /**
  * Applies {@code retention.ms} and {@code retention.bytes} to one partition in one leader epoch, by advancing the log

@@ -2,12 +2,12 @@ package io.tierlog.tiering.retention;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.read.ColdReads;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.ReplicaContext;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

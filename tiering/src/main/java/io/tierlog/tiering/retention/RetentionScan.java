@@ -6,7 +6,7 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
-import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.context.ReplicaContext;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

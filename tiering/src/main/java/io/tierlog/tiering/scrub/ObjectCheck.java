@@ -1,15 +1,14 @@
 package io.tierlog.tiering.scrub;
 
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectstore.ObjectStoreException;
-import io.tierlog.storage.format.Decoder;
+import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.format.ObjectReader;
 import io.tierlog.tiering.format.SegmentFooter;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.RemoteChain;
-import io.tierlog.tiering.resource.ReplicaContext;
-import io.tierlog.tiering.resource.StoreHealth;
+import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.upload.ObjectRepair;
 import io.tierlog.tiering.verify.SegmentCheck;
 import java.util.Map;
@@ -160,12 +159,12 @@ final class ObjectCheck {
         }
 
         @Override
-        public <T> CompletableFuture<T> readRange(String key, long position, int length, Decoder<T> decoder) {
+        public <T> CompletableFuture<T> readRange(String key, long position, int length, ResponseDecoder<T> decoder) {
             return startRead(length, () -> delegate.readRange(key, position, length, decoder));
         }
 
         @Override
-        public <T> CompletableFuture<T> readObject(String key, Decoder<T> decoder) {
+        public <T> CompletableFuture<T> readObject(String key, ResponseDecoder<T> decoder) {
             return startRead(0, () -> delegate.readObject(key, decoder));
         }
 

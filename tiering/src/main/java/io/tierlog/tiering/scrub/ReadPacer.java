@@ -2,8 +2,8 @@ package io.tierlog.tiering.scrub;
 
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.tiering.resource.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;

@@ -2,8 +2,8 @@ package io.tierlog.tiering.scrub;
 
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.read.ColdReads;
-import io.tierlog.tiering.resource.TieringContext;
 import io.tierlog.tiering.upload.UploadResources;
 import java.util.Collection;
 import java.util.concurrent.atomic.LongAdder;

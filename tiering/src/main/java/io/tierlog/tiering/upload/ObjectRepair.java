@@ -2,12 +2,12 @@ package io.tierlog.tiering.upload;
 
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.format.BlockCodec;
 import io.tierlog.tiering.format.ObjectReader;
 import io.tierlog.tiering.format.SegmentFooter;
-import io.tierlog.tiering.resource.RemoteChain;
-import io.tierlog.tiering.resource.ReplicaContext;
-import io.tierlog.tiering.resource.StoreHealth;
+import io.tierlog.tiering.health.StoreHealth;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +72,7 @@ public final class ObjectRepair {
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         StoreHealth.indicatesDamage(error)
                                 ? new IOException(
-                                        "its footer or producer state is lost, and this process did not upload it recently; the local copy is kept while the disk has room")
+                                        "its footer or producer state is lost, and this process did not upload it recently; the local copy is kept while the disk has free space")
                                 : error));
     }
 

@@ -1,12 +1,12 @@
 package io.tierlog.tiering.upload;
 
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.format.ObjectKeys;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.ReplicaContext;
-import io.tierlog.tiering.resource.TieringContext;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,7 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
-import io.tierlog.tiering.resource.ReplicaContext;
+import io.tierlog.tiering.context.ReplicaContext;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -3,9 +3,9 @@ package io.tierlog.tiering.upload;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
-import io.tierlog.tiering.resource.BufferPool;
-import io.tierlog.tiering.resource.FairBudget;
-import io.tierlog.tiering.resource.TieringContext;
+import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.limit.BufferPool;
+import io.tierlog.tiering.limit.FairBudget;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 

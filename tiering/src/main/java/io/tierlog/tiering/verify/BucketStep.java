@@ -1,6 +1,7 @@
 package io.tierlog.tiering.verify;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
@@ -11,9 +12,8 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.ObjectPage;
+import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.format.ObjectKeys;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.RemoteChain;
 import io.tierlog.tiering.verify.BucketReport.IncompleteUpload;
 import io.tierlog.tiering.verify.BucketReport.UploadState;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One step of {@link HistoryVerifier#inspectBucket}. It lists, then reads the metadata, then looks again at what the
- * metadata lacks. An object is recorded before it exists and forgotten only after its deletion, so one that exists both
+ * metadata lacks. An object is recorded before it exists and removed from the metadata only after its deletion, so one that exists both
  * before and after an image that lacks it is really unknown.
  */
 final class BucketStep {

@@ -3,12 +3,12 @@ package io.tierlog.tiering.verify;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.format.ObjectReader;
 import io.tierlog.tiering.read.ColdReads;
-import io.tierlog.tiering.resource.Futures;
-import io.tierlog.tiering.resource.TieringContext;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -82,12 +82,12 @@ public final class HistoryVerifier {
 
     private final class RetryingReader implements ObjectReader {
         @Override
-        public <T> CompletableFuture<T> readRange(String key, long position, int length, Decoder<T> decoder) {
+        public <T> CompletableFuture<T> readRange(String key, long position, int length, ResponseDecoder<T> decoder) {
             return retryCall(() -> coldReads.createObjectReader(CLIENT_KEY).readRange(key, position, length, decoder));
         }
 
         @Override
-        public <T> CompletableFuture<T> readObject(String key, Decoder<T> decoder) {
+        public <T> CompletableFuture<T> readObject(String key, ResponseDecoder<T> decoder) {
             return retryCall(() -> coldReads.createObjectReader(CLIENT_KEY).readObject(key, decoder));
         }
     }

@@ -1,9 +1,7 @@
-package io.tierlog.storage.format;
+package io.tierlog.common.format;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierlog.common.format.BlobFormat;
-import io.tierlog.common.format.CorruptDataException;
 import java.io.IOException;
 
 /** Reads the fields of a stored structure, and reports one that ends early or has a wrong count as corrupt. */

@@ -1,4 +1,4 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.context;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;

@@ -1,4 +1,4 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.health;
 
 import io.tierlog.common.io.Clock;
 import io.tierlog.objectstore.ObjectStoreException;

@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * Writes one checkpoint at a time: it copies the state at a frame boundary, waits until the batches before it are flushed, syncs the changed files,
  * replaces the checkpoint file, and only then reuses WAL files. Owned by the shard's event loop.
  */
-final class Checkpointer {
+final class WalCheckpointer {
     /** A copied state. {@code ringPosition} and {@code filePosition} are the same frame boundary. */
     private record Snapshot(
             long ringPosition, long filePosition, ByteBuf payload, List<CompletableFuture<Void>> requests) {}
 
-    private final ShardContext context;
+    private final StorageContext context;
     private final ShardLogStore store;
     private final Path walDirectory;
     private final WalFiles walFiles;
@@ -34,7 +34,7 @@ final class Checkpointer {
     private @Nullable Timer timer;
     private volatile int fileBytes;
 
-    Checkpointer(ShardContext context, ShardLogStore store, Path walDirectory, WalFiles walFiles, long position) {
+    WalCheckpointer(StorageContext context, ShardLogStore store, Path walDirectory, WalFiles walFiles, long position) {
         this.context = context;
         this.store = store;
         this.walDirectory = walDirectory;

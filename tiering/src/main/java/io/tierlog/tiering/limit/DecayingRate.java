@@ -1,4 +1,4 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.limit;
 
 /** A rate in bytes per second, averaged with exponentially decaying weights. Immutable. */
 public record DecayingRate(double bytesPerSecond, long updatedNanos) {

@@ -16,7 +16,7 @@ import java.io.IOException;
  * @param segmentWorker one thread for all other changes of segment files, which so happen in submission order
  * @param checkpointWorker one thread for the slow syncs of checkpoints and repairs
  */
-public record ShardContext(
+public record StorageContext(
         NodeEnvironment environment,
         StorageConfig config,
         SegmentIo segmentIo,
@@ -28,10 +28,10 @@ public record ShardContext(
     private static final int BYPASS_THREAD_COUNT = 4;
 
     /** Creates the worker threads. */
-    public static ShardContext create(
+    public static StorageContext create(
             NodeEnvironment environment, StorageConfig config, SegmentIo segmentIo, EventLoop loop, int shardIndex) {
         Threads threads = environment.threads();
-        return new ShardContext(
+        return new StorageContext(
                 environment,
                 config,
                 segmentIo,
@@ -42,8 +42,8 @@ public record ShardContext(
                 threads.createWorker("checkpoint-" + shardIndex, 1, Threads.Priority.BACKGROUND));
     }
 
-    public ShardContext withConfig(StorageConfig newConfig) {
-        return new ShardContext(
+    public StorageContext withConfig(StorageConfig newConfig) {
+        return new StorageContext(
                 environment, newConfig, segmentIo, loop, walWorker, bypassWorker, segmentWorker, checkpointWorker);
     }
 

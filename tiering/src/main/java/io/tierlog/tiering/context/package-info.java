@@ -1,4 +1,4 @@
 @NullMarked
-package io.tierlog.storage.format;
+package io.tierlog.tiering.context;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.limit;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -27,7 +27,7 @@ public final class BufferPool {
         return sizeBytes <= 1 ? 1 : Integer.highestOneBit(sizeBytes - 1) << 1;
     }
 
-    /** Returns an empty buffer with room for {@code sizeBytes}, which the caller passes to {@link #releaseBuffer}. */
+    /** Returns an empty buffer with a capacity of at least {@code sizeBytes}, which the caller passes to {@link #releaseBuffer}. */
     public synchronized ByteBuf acquireBuffer(int sizeBytes) {
         int capacityBytes = computeCapacityBytes(sizeBytes);
         if (capacityBytes >= MIN_POOLED_BYTES) {

@@ -5,9 +5,9 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.storage.ReplicaLog;
+import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
-import io.tierlog.tiering.resource.TieringContext;
 import io.tierlog.tiering.retention.LocalEviction;
 import io.tierlog.tiering.scrub.Scrubber;
 import io.tierlog.tiering.upload.UploadResources;
@@ -28,7 +28,7 @@ import java.util.concurrent.atomic.LongAdder;
  * Decides when the replicas of one shard re-examine their state: after a change, or at a deadline in cluster time. An idle
  * replica costs nothing. Owned by the shard's event loop.
  */
-final class TieringShard implements ShardTiering {
+final class TieringScheduler implements ShardTiering {
     /** How long changes of the logs are collected, which keeps tiering off the hot path. */
     private static final Duration LOG_CHANGE_DELAY = Duration.ofMillis(20);
 
@@ -54,7 +54,7 @@ final class TieringShard implements ShardTiering {
     private boolean evaluationQueued;
     private boolean evaluationScheduled;
 
-    TieringShard(
+    TieringScheduler(
             TieringContext context,
             DiskMonitor diskMonitor,
             UploadResources uploadResources,

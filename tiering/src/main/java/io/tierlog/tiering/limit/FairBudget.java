@@ -1,6 +1,7 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.limit;
 
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,7 +1,6 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.common.io;
 
 import io.tierlog.common.Backoff;
-import io.tierlog.common.io.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;

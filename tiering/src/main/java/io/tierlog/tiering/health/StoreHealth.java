@@ -1,8 +1,9 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.health;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.Futures;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.time.Duration;
 import java.util.LinkedHashMap;

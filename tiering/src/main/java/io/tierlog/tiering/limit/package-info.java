@@ -1,4 +1,4 @@
 @NullMarked
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.limit;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.context;
 
 import io.tierlog.common.Backoff;
 import io.tierlog.common.io.NodeEnvironment;
@@ -6,6 +6,7 @@ import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.format.BlockCodec;
+import io.tierlog.tiering.health.StoreHealth;
 import java.time.Duration;
 
 /** What all parts of one broker's tiering share. Every member is thread-safe. */

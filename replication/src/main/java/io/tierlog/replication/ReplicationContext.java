@@ -19,7 +19,7 @@ import java.util.function.DoubleSupplier;
  * @param maxRangeBytes the most batch bytes in one message, unless a single batch is larger
  * @param compressesBetweenRacks whether frames for followers in other racks are compressed
  */
-public record ShardContext(
+public record ReplicationContext(
         int brokerId,
         NodeEnvironment environment,
         EventLoop loop,

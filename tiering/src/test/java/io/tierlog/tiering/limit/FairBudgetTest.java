@@ -1,4 +1,4 @@
-package io.tierlog.tiering.resource;
+package io.tierlog.tiering.limit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

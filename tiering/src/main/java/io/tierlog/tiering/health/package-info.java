@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.health;
+
+import org.jspecify.annotations.NullMarked;
