@@ -61,7 +61,7 @@ final class PartitionFollower {
         if (log.getLastEpoch() == LogPosition.NO_EPOCH) {
             throw new CorruptDataException("Batches precede the first marker of partition=" + log.getPartitionId());
         }
-        if (replica.isOverfilled()) {
+        if (replica.isDiskFullOutsideIsr()) {
             replica.restartRoleLater();
             return;
         }

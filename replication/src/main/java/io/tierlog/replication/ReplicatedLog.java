@@ -53,15 +53,8 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
     private final Listener listener;
     private Topic topic;
     private Partition partition;
-    private @Nullable PartitionLeader leader;
-    private @Nullable PartitionFollower follower;
+    private Role role = new Role.Idle();
     private @Nullable SegmentRepairer repairer;
-    private @Nullable CompletableFuture<byte[]> remoteSnapshotRead;
-    private @Nullable Timer retryTimer;
-    /** Whether a truncation or reset is in progress, during which the log accepts no other change. */
-    private boolean rewinding;
-
-    private boolean closed;
 
     ReplicatedLog(ShardReplication shard, ReplicaLog log, Topic topic, Partition partition, Listener listener) {
         this.shard = shard;
@@ -81,7 +74,7 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
         if (epochChanged) {
             stopRole();
         }
-        if (leader != null) {
+        if (role instanceof Role.Leader(PartitionLeader leader)) {
             leader.onMetadataChanged();
         }
         startRole();
@@ -89,13 +82,12 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
 
     /** Returns whether this replica follows the current leader and is known to hold a prefix of its log. */
     public boolean isFollowing() {
-        return follower != null && follower.isAccepted();
+        return role instanceof Role.Follower(PartitionFollower follower) && follower.isAccepted();
     }
 
     /** Stops replication, before the log is deleted. */
     public void close() {
-        closed = true;
-        stopRole();
+        replaceRole(new Role.Closed());
         if (repairer != null) {
             repairer.stopRepair();
         }
@@ -104,10 +96,10 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
 
     @Override
     public void onSynced() {
-        if (leader != null) {
+        if (role instanceof Role.Leader(PartitionLeader leader)) {
             leader.advanceHighWatermark();
             listener.onLeaderSynced();
-        } else if (follower != null) {
+        } else if (role instanceof Role.Follower(PartitionFollower follower)) {
             follower.onSynced();
         } else {
             startRole();
@@ -116,13 +108,13 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
 
     @Override
     public void onSegmentDamaged(LocalSegment segment) {
-        if (closed) {
+        if (role instanceof Role.Closed) {
             return;
         }
         // Only a closed segment can be repaired, and only the leader decides where a segment ends.
-        if (leader != null && !segment.isClosed()) {
+        if (role instanceof Role.Leader && !segment.isClosed()) {
             log.closeSegment();
-        } else if (follower != null && !segment.isClosed()) {
+        } else if (role instanceof Role.Follower && !segment.isClosed()) {
             stopRole();
             discardDamagedSegment(segment.getStartOffset(), getState().leaderEpoch());
             return;
@@ -156,7 +148,7 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
 
     @Nullable
     PartitionLeader getLeader() {
-        return leader;
+        return role instanceof Role.Leader(PartitionLeader leader) ? leader : null;
     }
 
     /** Returns the first damaged segment that the store cannot replace. */
@@ -173,14 +165,14 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
     /** Ends the follower's subscription for a reset, and resumes the role of that time when the reset is durable. */
     void resetLog(LogPosition position, byte[] producerSnapshot) {
         stopRole();
-        rewindLog(log.reset(position, producerSnapshot), this::startRole, this::failFatally);
+        awaitLogChange(log.reset(position, producerSnapshot), this::startRole, this::failFatally);
     }
 
     /** As {@link #resetLog}, for a truncation. */
     void truncateLog(LogPosition position) {
         int leaderEpoch = getState().leaderEpoch();
         stopRole();
-        rewindLog(log.truncate(position), this::startRole, failure -> {
+        awaitLogChange(log.truncate(position), this::startRole, failure -> {
             if (failure instanceof IOException) {
                 discardDamagedSegment(position.endOffset() - 1, leaderEpoch);
             } else if (failure instanceof IllegalArgumentException) {
@@ -208,7 +200,7 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
                 log.getPartitionId(),
                 segment.getStartOffset());
         LogPosition segmentStart = new LogPosition(segment.getEpoch(), segment.getStartOffset());
-        rewindLog(
+        awaitLogChange(
                 context.controller()
                         .sendRequest(new ControllerRequest.WithdrawReplica(
                                 log.getPartitionId(), leaderEpoch, context.brokerId())),
@@ -216,7 +208,7 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
                     if (segmentStart.endOffset() < log.getStartOffset()) {
                         startRole();
                     } else {
-                        rewindLog(log.truncate(segmentStart), this::startRole, this::failFatally);
+                        awaitLogChange(log.truncate(segmentStart), this::startRole, this::failFatally);
                     }
                 },
                 failure -> restartRoleLater());
@@ -229,43 +221,40 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
     /** Ends the follower's subscription, and subscribes again after a delay. */
     void restartRoleLater() {
         stopRole();
-        scheduleRetry();
+        if (role instanceof Role.Idle) {
+            scheduleRetry();
+        }
     }
 
     /** Returns whether the disk is full although no leader throttles its producers on behalf of this replica. */
-    boolean isOverfilled() {
+    boolean isDiskFullOutsideIsr() {
         return context.diskPressure().getAsDouble() >= 1
                 && !topic.isInternal()
                 && !getState().isr().contains(context.brokerId());
     }
 
-    private void rewindLog(CompletableFuture<?> change, Runnable nextStep, Consumer<Throwable> onFailure) {
-        rewinding = true;
+    private void awaitLogChange(CompletableFuture<?> change, Runnable nextStep, Consumer<Throwable> onFailure) {
+        role = new Role.ChangingLog();
         context.loop()
                 .handleCompletion(
                         change,
                         ignored -> {
-                            rewinding = false;
-                            if (!closed) {
+                            if (role instanceof Role.ChangingLog) {
+                                role = new Role.Idle();
                                 listener.onSegmentsChanged();
                                 nextStep.run();
                             }
                         },
                         failure -> {
-                            rewinding = false;
-                            if (!closed) {
+                            if (role instanceof Role.ChangingLog) {
+                                role = new Role.Idle();
                                 onFailure.accept(failure);
                             }
                         });
     }
 
     private void startRole() {
-        if (closed
-                || rewinding
-                || leader != null
-                || follower != null
-                || remoteSnapshotRead != null
-                || retryTimer != null) {
+        if (!(role instanceof Role.Idle)) {
             return;
         }
         PartitionState state = partition.state();
@@ -281,7 +270,9 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
         } else if (state.hasWritableLeader()) {
             BrokerRegistration registration =
                     Objects.requireNonNull(shard.getImage().getBroker(state.leaderId()));
-            follower = new PartitionFollower(this, shard.getFollowerStream(registration, log.getPartitionId()));
+            PartitionFollower follower =
+                    new PartitionFollower(this, shard.getFollowerStream(registration, log.getPartitionId()));
+            role = new Role.Follower(follower);
             follower.startFollowing();
         } else {
             sendReport(state);
@@ -305,10 +296,10 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
     }
 
     private void scheduleRetry() {
-        retryTimer = context.loop().schedule(RETRY_INTERVAL, () -> {
-            retryTimer = null;
+        role = new Role.AwaitingRetry(context.loop().schedule(RETRY_INTERVAL, () -> {
+            role = new Role.Idle();
             startRole();
-        });
+        }));
     }
 
     private boolean continuesRemoteChain() {
@@ -318,36 +309,20 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
     }
 
     private void resumeFromRemoteChain() {
-        int leaderEpoch = partition.state().leaderEpoch();
-        CompletableFuture<byte[]> read = listener.readRemoteProducerSnapshot();
-        remoteSnapshotRead = read;
+        Role.ReadingSnapshot reading =
+                new Role.ReadingSnapshot(partition.state().leaderEpoch(), listener.readRemoteProducerSnapshot());
+        role = reading;
         context.loop()
                 .handleCompletion(
-                        read,
+                        reading.read(),
                         snapshot -> {
-                            if (closed || partition.state().leaderEpoch() != leaderEpoch) {
-                                return;
+                            if (role.equals(reading)) {
+                                role = new Role.Idle();
+                                resetToRemoteEnd(reading.leaderEpoch(), snapshot);
                             }
-                            remoteSnapshotRead = null;
-                            LogPosition position = partition.remoteLog().getEndPosition();
-                            LOGGER.info(
-                                    "Resuming partition={} from the remote tier at {} (leaderEpoch={})",
-                                    log.getPartitionId(),
-                                    position,
-                                    leaderEpoch);
-                            rewindLog(
-                                    log.reset(position, snapshot),
-                                    () -> {
-                                        if (partition.state().leaderEpoch() == leaderEpoch) {
-                                            startLeader();
-                                        } else {
-                                            startRole();
-                                        }
-                                    },
-                                    this::failFatally);
                         },
                         failure -> {
-                            if (!closed && partition.state().leaderEpoch() == leaderEpoch) {
+                            if (role.equals(reading)) {
                                 LOGGER.warn(
                                         "Cannot read the producer state of partition={}: {}",
                                         log.getPartitionId(),
@@ -357,30 +332,51 @@ public final class ReplicatedLog implements ReplicaLog.Listener {
                         });
     }
 
+    private void resetToRemoteEnd(int leaderEpoch, byte[] producerSnapshot) {
+        LogPosition position = partition.remoteLog().getEndPosition();
+        LOGGER.info(
+                "Resuming partition={} from the remote tier at {} (leaderEpoch={})",
+                log.getPartitionId(),
+                position,
+                leaderEpoch);
+        awaitLogChange(
+                log.reset(position, producerSnapshot),
+                () -> {
+                    if (partition.state().leaderEpoch() == leaderEpoch) {
+                        startLeader();
+                    } else {
+                        startRole();
+                    }
+                },
+                this::failFatally);
+    }
+
     private void startLeader() {
         PartitionLeader newLeader = new PartitionLeader(shard, this);
-        leader = newLeader;
+        role = new Role.Leader(newLeader);
         newLeader.startEpoch();
         listener.onLeadershipStarted(newLeader);
         shard.attachSubscriptions(newLeader);
     }
 
+    /** Ends the current role. A change of the log cannot be interrupted, and starts the next role when it completes. */
     private void stopRole() {
-        if (retryTimer != null) {
-            retryTimer.cancel();
-            retryTimer = null;
+        if (!(role instanceof Role.ChangingLog || role instanceof Role.Closed)) {
+            replaceRole(new Role.Idle());
         }
-        if (remoteSnapshotRead != null) {
-            remoteSnapshotRead.cancel(false);
-            remoteSnapshotRead = null;
+    }
+
+    private void replaceRole(Role nextRole) {
+        Role previousRole = role;
+        switch (previousRole) {
+            case Role.Leader(PartitionLeader leader) -> leader.stopLeading();
+            case Role.Follower(PartitionFollower follower) -> follower.stopFollowing();
+            case Role.ReadingSnapshot reading -> reading.read().cancel(false);
+            case Role.AwaitingRetry(Timer timer) -> timer.cancel();
+            case Role.Idle _, Role.ChangingLog _, Role.Closed _ -> {}
         }
-        if (follower != null) {
-            follower.stopFollowing();
-            follower = null;
-        }
-        if (leader != null) {
-            leader.stopLeading();
-            leader = null;
+        role = nextRole;
+        if (previousRole instanceof Role.Leader) {
             listener.onLeadershipEnded();
         }
     }
