@@ -69,9 +69,8 @@ class ClassicProtocolTest {
 
     @Test
     void refusesIncompatibleMembersWithoutRebalance() {
-        CoordinatorConfig config = CoordinatorConfig.createTiny();
-        broker = new FakeBroker(
-                1, new CoordinatorConfig(config.groups().withLimits(1, 1 << 20), config.checkpoints(), 256, 100));
+
+        broker = new FakeBroker(1, FakeBroker.createConfigWithLimits(1, 1 << 20));
         Member member = new Member(null, "eager");
         formGroup(member);
         assertThat(broker.awaitRefusal(new Member(null, "other").sendJoin()))

@@ -152,9 +152,8 @@ class CommittedOffsetTest {
 
     @Test
     void refusesNewGroupsButNotCommitsWhenFull() {
-        CoordinatorConfig config = CoordinatorConfig.createTiny();
-        FakeBroker small = new FakeBroker(
-                1, new CoordinatorConfig(config.groups().withLimits(10, 3000), config.checkpoints(), 256, 100));
+
+        FakeBroker small = new FakeBroker(1, FakeBroker.createConfigWithLimits(10, 3000));
         small.await(small.commitOffset("first", 1));
         assertThat(small.awaitRefusal(small.commitOffset("second", 1))).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
         small.await(small.commitOffset("first", 2));

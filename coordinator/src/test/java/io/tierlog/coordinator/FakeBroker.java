@@ -6,6 +6,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
@@ -71,6 +72,28 @@ final class FakeBroker implements CoordinatorShard {
 
     FakeBroker() {
         this(1, CoordinatorConfig.createTiny());
+    }
+
+    static CoordinatorConfig createConfigWithLimits(int maxMemberCount, long maxStateBytes) {
+        CoordinatorConfig config = CoordinatorConfig.createTiny();
+        GroupConfig groups = config.groups();
+        return new CoordinatorConfig(
+                new GroupConfig(
+                        groups.initialRebalanceDelay(),
+                        groups.heartbeatInterval(),
+                        groups.sessionTimeout(),
+                        groups.minSessionTimeout(),
+                        groups.maxSessionTimeout(),
+                        groups.assignmentInterval(),
+                        groups.offsetRetention(),
+                        groups.emptyGroupRetention(),
+                        maxMemberCount,
+                        groups.maxMemberBytes(),
+                        groups.maxOffsetMetadataLength(),
+                        maxStateBytes),
+                config.checkpoints(),
+                256,
+                100);
     }
 
     FakeBroker(long seed, CoordinatorConfig config) {

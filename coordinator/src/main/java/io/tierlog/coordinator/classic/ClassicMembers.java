@@ -1,10 +1,10 @@
 package io.tierlog.coordinator.classic;
 
-import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.GroupContext;
+import io.tierlog.coordinator.membership.MemberIndex;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a classic group in join order, their indexes, and the ids that were issued but not yet used. */
@@ -23,62 +22,47 @@ final class ClassicMembers {
 
     private final GroupContext context;
     private final String groupId;
-    private final Map<String, ClassicMember> membersById = new LinkedHashMap<>();
-    private final Map<String, ClassicMember> membersByInstanceId = new HashMap<>();
+    private final MemberIndex<ClassicMember> index;
     private final Map<String, Integer> supporterCounts = new HashMap<>();
     private final Map<String, Deadline> reservedIds = new LinkedHashMap<>();
 
     ClassicMembers(GroupContext context, String groupId) {
         this.context = context;
         this.groupId = groupId;
+        this.index = new MemberIndex<>(groupId, member -> member.identity);
     }
 
     Collection<ClassicMember> getAll() {
-        return membersById.values();
+        return index.getAll();
     }
 
     int getCount() {
-        return membersById.size();
+        return index.getCount();
     }
 
     @Nullable
     ClassicMember findMember(String memberId) {
-        return membersById.get(memberId);
+        return index.findMember(memberId);
     }
 
     @Nullable
     ClassicMember findInstance(@Nullable String instanceId) {
-        return instanceId == null ? null : membersByInstanceId.get(instanceId);
+        return index.findInstance(instanceId);
     }
 
-    /** Returns the member, unless it is unknown or another member has taken over its {@code instanceId}. */
     ClassicMember requireMember(String memberId, @Nullable String instanceId) {
-        ClassicMember member = instanceId == null ? findMember(memberId) : findInstance(instanceId);
-        if (member == null) {
-            throw new RequestException(
-                    Errors.UNKNOWN_MEMBER_ID, "groupId=%s has no memberId=%s".formatted(groupId, memberId));
-        }
-        if (!member.getMemberId().equals(memberId)) {
-            throw new RequestException(
-                    Errors.FENCED_INSTANCE_ID,
-                    "instanceId=%s belongs to memberId=%s".formatted(instanceId, member.getMemberId()));
-        }
-        return member;
+        return index.requireMember(memberId, instanceId);
     }
 
     ClassicMember addMember(MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
         ClassicMember member = new ClassicMember(context, identity, expiryHandler);
-        membersById.put(identity.memberId(), member);
-        if (identity.instanceId() != null) {
-            membersByInstanceId.put(identity.instanceId(), member);
-        }
+        index.addMember(member);
         context.addStateBytes(ClassicMember.estimateBytes(member.protocols));
         return member;
     }
 
     void removeMember(ClassicMember member) {
-        membersById.remove(member.getMemberId());
-        membersByInstanceId.remove(member.identity.instanceId(), member);
+        index.removeMember(member);
         setProtocols(member, List.of());
         setAssignment(member, ClassicMember.NO_BYTES);
         context.addStateBytes(-ClassicMember.estimateBytes(member.protocols));

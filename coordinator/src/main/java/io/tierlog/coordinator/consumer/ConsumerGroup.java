@@ -2,24 +2,17 @@ package io.tierlog.coordinator.consumer;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
-import io.tierlog.coordinator.assignor.Assignor;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Subscription;
 import io.tierlog.coordinator.membership.GroupContext;
+import io.tierlog.coordinator.membership.MemberIndex;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.RequestOrigin;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.GroupState;
@@ -36,39 +29,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A group of the KIP-848 protocol, in which the coordinator computes the assignment. A change of the members, their
- * subscriptions or the subscribed topics raises the group epoch; a later heartbeat computes the targets for it. Owned by
- * the shard.
+ * A group of the KIP-848 protocol, in which the coordinator computes the assignment. This class handles the
+ * requests of the members; {@link TargetAssignment} holds the epochs. Owned by the shard.
  */
 public final class ConsumerGroup implements Membership {
     private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroup.class);
     private static final int MEMBER_BYTES = 2048;
-    private static final int PARTITION_BYTES = 192;
 
     private final GroupContext context;
     private final String groupId;
     private final SubscriptionIndex subscriptions;
     private final Reconciler reconciler = new Reconciler();
-    private final Map<String, ConsumerMember> members = new LinkedHashMap<>();
-    private final Map<String, ConsumerMember> membersByInstanceId = new HashMap<>();
-    private SortedMap<UUID, Integer> partitionCounts = new TreeMap<>();
-    private int groupEpoch;
-    private int assignmentEpoch;
-    private long nextAssignmentNanos;
-    private long changeTimeMs;
+    private final MemberIndex<ConsumerMember> members;
+    private final TargetAssignment targets;
 
     public ConsumerGroup(GroupContext context, String groupId) {
         this.context = context;
         this.groupId = groupId;
         this.subscriptions = new SubscriptionIndex(context);
-        this.nextAssignmentNanos = context.getMonotonicNanos();
+        this.members = new MemberIndex<>(groupId, member -> member.identity);
+        this.targets = new TargetAssignment(context, groupId, members, subscriptions, reconciler);
     }
 
     public ConsumerGroupHeartbeatResponseData handleHeartbeat(
             RequestOrigin origin, ConsumerGroupHeartbeatRequestData request) {
         HeartbeatMessages.validateRequest(request, origin.version());
         if (request.memberEpoch() < 0) {
-            leaveGroup(requireMember(request.memberId(), request.instanceId()), request.memberEpoch());
+            leaveGroup(members.requireMember(request.memberId(), request.instanceId()), request.memberEpoch());
             return new ConsumerGroupHeartbeatResponseData()
                     .setMemberId(request.memberId())
                     .setMemberEpoch(request.memberEpoch());
@@ -79,12 +66,12 @@ public final class ConsumerGroup implements Membership {
                 joining ? joinGroup(origin, request) : requireCurrentMember(request, reportedPartitions);
         boolean changed = updateMember(member, request) || joining;
         member.session.renewSession();
-        updateTargets(origin);
+        targets.updateTargets(origin);
         if (joining) {
             reconciler.trimToTarget(member);
         }
-        boolean reconciled =
-                reconciler.reconcileMember(member, assignmentEpoch, reportedPartitions, context.getMonotonicNanos());
+        boolean reconciled = reconciler.reconcileMember(
+                member, targets.getAssignmentEpoch(), reportedPartitions, context.getMonotonicNanos());
         if (changed || reconciled) {
             member.acknowledgedEpoch = request.memberEpoch();
             writeMember(member);
@@ -100,18 +87,18 @@ public final class ConsumerGroup implements Membership {
     }
 
     /** Removes a member for an administrator, who names a static one by its instance id alone, and returns the outcome. */
-    public Errors expelMember(String memberId, @Nullable String instanceId) {
-        ConsumerMember member = memberId.isEmpty() ? membersByInstanceId.get(instanceId) : members.get(memberId);
+    public Errors removeMemberForAdmin(String memberId, @Nullable String instanceId) {
+        ConsumerMember member = memberId.isEmpty() ? members.findInstance(instanceId) : members.findMember(memberId);
         if (member == null) {
             return Errors.UNKNOWN_MEMBER_ID;
         }
-        evictMember(member, "an administrator requested it");
+        removeMemberAndRebalance(member, "an administrator requested it");
         return Errors.NONE;
     }
 
     /** Throws unless {@code memberId} is a member that has reached {@code memberEpoch}. An older epoch may read. */
     public void validateOffsetFetch(String memberId, int memberEpoch) {
-        ConsumerMember member = requireMember(memberId, null);
+        ConsumerMember member = members.requireMember(memberId, null);
         if (memberEpoch > member.epoch) {
             throw createEpochException(Errors.STALE_MEMBER_EPOCH, member, memberEpoch);
         }
@@ -121,24 +108,21 @@ public final class ConsumerGroup implements Membership {
         return new ConsumerGroupDescribeResponseData.DescribedGroup()
                 .setGroupId(groupId)
                 .setGroupState(getState().toString())
-                .setGroupEpoch(groupEpoch)
-                .setAssignmentEpoch(assignmentEpoch)
+                .setGroupEpoch(targets.getGroupEpoch())
+                .setAssignmentEpoch(targets.getAssignmentEpoch())
                 .setAssignorName(subscriptions.selectAssignor().getName())
-                .setMembers(members.values().stream()
+                .setMembers(members.getAll().stream()
                         .map(member -> MemberDescriptions.describeMember(member, context.getImage()))
                         .toList());
     }
 
     public void replayGroup(GroupRecord.ConsumerGroupChanged record) {
-        changeTimeMs = record.clusterTimeMs();
-        groupEpoch = record.groupEpoch();
-        assignmentEpoch = record.assignmentEpoch();
-        setPartitionCounts(record.partitionCounts());
+        targets.replayGroup(record);
     }
 
     public void replayMember(GroupRecord.ConsumerMemberChanged record) {
         SubscriptionIndex.Entry entry = subscriptions.prepareEntry(record.subscription());
-        ConsumerMember member = members.get(record.identity().memberId());
+        ConsumerMember member = members.findMember(record.identity().memberId());
         if (member == null) {
             member = addMember(record.identity(), entry);
         }
@@ -148,7 +132,7 @@ public final class ConsumerGroup implements Membership {
 
     /** The member is missing if its record was deleted; the checkpoint that follows then has both. */
     public void replayIdleTime(GroupRecord.ConsumerMemberIdle record) {
-        ConsumerMember member = members.get(record.memberId());
+        ConsumerMember member = members.findMember(record.memberId());
         if (member != null) {
             member.session.replayIdleTime(record.idleMs());
         }
@@ -156,15 +140,15 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public void replayRemoval(String memberId) {
-        ConsumerMember member = members.get(memberId);
+        ConsumerMember member = members.findMember(memberId);
         if (member != null) {
-            discardMember(member);
+            removeMemberFromMemory(member);
         }
     }
 
     @Override
     public void resumeMembers() {
-        for (ConsumerMember member : members.values()) {
+        for (ConsumerMember member : members.getAll()) {
             member.session.resumeSession();
             reconciler.resumeMember(member, context.getMonotonicNanos());
         }
@@ -172,8 +156,8 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public void writeState() {
-        writeGroup();
-        for (ConsumerMember member : members.values()) {
+        targets.writeGroup();
+        for (ConsumerMember member : members.getAll()) {
             writeMember(member);
             member.session.writeState();
         }
@@ -181,7 +165,7 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public void close() {
-        setPartitionCounts(new TreeMap<>());
+        targets.clearPartitionCounts();
     }
 
     @Override
@@ -191,14 +175,14 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public GroupState getState() {
-        if (members.isEmpty()) {
+        if (members.getCount() == 0) {
             return GroupState.EMPTY;
         }
-        if (groupEpoch > assignmentEpoch) {
+        if (targets.getGroupEpoch() > targets.getAssignmentEpoch()) {
             return GroupState.ASSIGNING;
         }
-        return members.values().stream()
-                        .allMatch(member -> member.hasDeparted() || member.isReconciled(assignmentEpoch))
+        return members.getAll().stream()
+                        .allMatch(member -> member.hasDeparted() || member.isReconciled(targets.getAssignmentEpoch()))
                 ? GroupState.STABLE
                 : GroupState.RECONCILING;
     }
@@ -210,12 +194,12 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public int getMemberCount() {
-        return members.size();
+        return members.getCount();
     }
 
     @Override
     public long getChangeTimeMs() {
-        return changeTimeMs;
+        return targets.getChangeTimeMs();
     }
 
     @Override
@@ -229,7 +213,7 @@ public final class ConsumerGroup implements Membership {
     /** A commit may overlap the heartbeat that raises the member's epoch, so an older epoch counts for partitions that it kept. */
     @Override
     public void validateCommit(OffsetCommitRequestData request, List<PartitionId> partitionIds) {
-        ConsumerMember member = requireMember(request.memberId(), null);
+        ConsumerMember member = members.requireMember(request.memberId(), null);
         int epoch = request.generationIdOrMemberEpoch();
         boolean keptPartitions = epoch < member.epoch
                 && partitionIds.stream().allMatch(partitionId -> member.holdsSince(partitionId, epoch));
@@ -249,19 +233,19 @@ public final class ConsumerGroup implements Membership {
                         .toString())
                 .setProtocolType(getProtocolType())
                 .setProtocolData(subscriptions.selectAssignor().getName())
-                .setMembers(members.values().stream()
+                .setMembers(members.getAll().stream()
                         .map(member -> MemberDescriptions.describeAsClassic(member, context.getImage()))
                         .toList());
     }
 
     private ConsumerMember joinGroup(RequestOrigin origin, ConsumerGroupHeartbeatRequestData request) {
-        ConsumerMember existing = members.get(request.memberId());
+        ConsumerMember existing = members.findMember(request.memberId());
         if (existing != null) {
-            return requireMember(request.memberId(), request.instanceId());
+            return members.requireMember(request.memberId(), request.instanceId());
         }
-        ConsumerMember predecessor = membersByInstanceId.get(request.instanceId());
+        ConsumerMember predecessor = members.findInstance(request.instanceId());
         if (predecessor == null) {
-            context.checkMemberCount(groupId, members.size());
+            context.checkMemberCount(groupId, members.getCount());
         } else if (!predecessor.hasDeparted()) {
             throw new RequestException(
                     Errors.UNRELEASED_INSTANCE_ID,
@@ -277,10 +261,10 @@ public final class ConsumerGroup implements Membership {
                 new MemberIdentity(memberId, request.instanceId(), origin.clientId(), origin.clientHost()), entry);
         if (predecessor != null) {
             reconciler.transferPartitions(predecessor, member);
-            removeMember(predecessor);
+            removeMemberDurably(predecessor);
         }
         if (predecessor == null || !predecessor.subscriptionEntry.subscription.equals(entry.subscription)) {
-            raiseGroupEpoch();
+            targets.raiseGroupEpoch();
         }
         return member;
     }
@@ -293,7 +277,7 @@ public final class ConsumerGroup implements Membership {
             reconciler.trimToTarget(member);
             writeMember(member);
         } else {
-            evictMember(member, "it left");
+            removeMemberAndRebalance(member, "it left");
         }
     }
 
@@ -305,7 +289,7 @@ public final class ConsumerGroup implements Membership {
                 request, request.memberEpoch() == 0 ? HeartbeatMessages.NO_SUBSCRIPTION : previous);
         if (subscription != null && !subscription.equals(previous)) {
             setSubscription(member, prepareSubscription(subscription, 0));
-            raiseGroupEpoch();
+            targets.raiseGroupEpoch();
             changed = true;
         }
         if (request.rebalanceTimeoutMs() >= 0 && request.rebalanceTimeoutMs() != member.rebalanceTimeoutMs) {
@@ -333,75 +317,9 @@ public final class ConsumerGroup implements Membership {
         member.subscriptionEntry = entry;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Most heartbeats find the same map, and need not compare its entries.
-    private void updateTargets(RequestOrigin origin) {
-        SortedMap<UUID, Integer> currentCounts = subscriptions.resolvePartitionCounts(origin.topicFilter());
-        if (currentCounts != partitionCounts) {
-            boolean topicsChanged = !currentCounts.equals(partitionCounts);
-            setPartitionCounts(currentCounts);
-            if (topicsChanged) {
-                raiseGroupEpoch();
-            }
-        }
-        // When many members join at once, one run of the assignor serves all that arrived within the interval.
-        if (groupEpoch > assignmentEpoch
-                && (members.size() == 1 || context.getMonotonicNanos() - nextAssignmentNanos >= 0)) {
-            computeTargets();
-            nextAssignmentNanos = context.getMonotonicNanos()
-                    + context.getConfig().assignmentInterval().toNanos();
-        }
-    }
-
-    private void setPartitionCounts(SortedMap<UUID, Integer> counts) {
-        context.addStateBytes(PARTITION_BYTES * (sumCounts(counts) - sumCounts(partitionCounts)));
-        partitionCounts = counts;
-    }
-
-    private static long sumCounts(Map<UUID, Integer> counts) {
-        return counts.values().stream().mapToLong(Integer::longValue).sum();
-    }
-
-    private void computeTargets() {
-        List<ConsumerMember> orderedMembers = List.copyOf(members.values());
-        List<NavigableSet<PartitionId>> targets = subscriptions
-                .selectAssignor()
-                .assignPartitions(
-                        partitionCounts,
-                        orderedMembers.stream()
-                                .map(member ->
-                                        new Assignor.Subscriber(member.subscriptionEntry.topicIds, member.target))
-                                .toList());
-        assignmentEpoch = groupEpoch;
-        writeGroup();
-        for (int index = 0; index < targets.size(); index++) {
-            ConsumerMember member = orderedMembers.get(index);
-            if (!member.target.equals(targets.get(index))) {
-                member.target = targets.get(index);
-                if (member.hasDeparted()) {
-                    reconciler.trimToTarget(member);
-                }
-                writeMember(member);
-            }
-        }
-    }
-
-    private ConsumerMember requireMember(String memberId, @Nullable String instanceId) {
-        ConsumerMember member = instanceId == null ? members.get(memberId) : membersByInstanceId.get(instanceId);
-        if (member == null) {
-            throw new RequestException(
-                    Errors.UNKNOWN_MEMBER_ID, "groupId=%s has no memberId=%s".formatted(groupId, memberId));
-        }
-        if (!member.getMemberId().equals(memberId)) {
-            throw new RequestException(
-                    Errors.FENCED_INSTANCE_ID,
-                    "instanceId=%s belongs to memberId=%s".formatted(instanceId, member.getMemberId()));
-        }
-        return member;
-    }
-
     private ConsumerMember requireCurrentMember(
             ConsumerGroupHeartbeatRequestData request, @Nullable Set<PartitionId> reportedPartitions) {
-        ConsumerMember member = requireMember(request.memberId(), request.instanceId());
+        ConsumerMember member = members.requireMember(request.memberId(), request.instanceId());
         int epoch = request.memberEpoch();
         boolean missedResponse = epoch >= member.acknowledgedEpoch
                 && epoch < member.epoch
@@ -414,49 +332,34 @@ public final class ConsumerGroup implements Membership {
     }
 
     private ConsumerMember addMember(MemberIdentity identity, SubscriptionIndex.Entry entry) {
-        ConsumerMember member = new ConsumerMember(context, groupId, identity, entry, this::evictMember);
-        members.put(identity.memberId(), member);
-        if (identity.instanceId() != null) {
-            membersByInstanceId.put(identity.instanceId(), member);
-        }
+        ConsumerMember member = new ConsumerMember(context, groupId, identity, entry, this::removeMemberAndRebalance);
+        members.addMember(member);
         subscriptions.retainEntry(entry);
         context.addStateBytes(MEMBER_BYTES);
         return member;
     }
 
-    private void evictMember(ConsumerMember member, String reason) {
+    private void removeMemberAndRebalance(ConsumerMember member, String reason) {
         LOG.info("Removing memberId={} from groupId={}, because {}", member.getMemberId(), groupId, reason);
-        removeMember(member);
-        if (members.isEmpty()) {
-            setPartitionCounts(new TreeMap<>());
+        removeMemberDurably(member);
+        if (members.getCount() == 0) {
+            targets.clearPartitionCounts();
         }
-        raiseGroupEpoch();
+        targets.raiseGroupEpoch();
     }
 
-    private void removeMember(ConsumerMember member) {
+    private void removeMemberDurably(ConsumerMember member) {
         reconciler.releasePartitions(member);
-        discardMember(member);
+        removeMemberFromMemory(member);
         context.writeRecord(new GroupRecord.MemberRemoved(groupId, member.getMemberId()));
     }
 
-    private void discardMember(ConsumerMember member) {
-        members.remove(member.getMemberId());
-        membersByInstanceId.remove(member.identity.instanceId(), member);
+    private void removeMemberFromMemory(ConsumerMember member) {
+        members.removeMember(member);
         subscriptions.releaseEntry(member.subscriptionEntry);
         member.session.cancelSession();
         member.revocation.cancel();
         context.addStateBytes(-MEMBER_BYTES);
-    }
-
-    private void raiseGroupEpoch() {
-        groupEpoch++;
-        changeTimeMs = context.getImage().clusterTimeMs();
-        writeGroup();
-    }
-
-    private void writeGroup() {
-        context.writeRecord(new GroupRecord.ConsumerGroupChanged(
-                groupId, changeTimeMs, groupEpoch, assignmentEpoch, partitionCounts));
     }
 
     private void writeMember(ConsumerMember member) {

@@ -46,20 +46,4 @@ public record GroupConfig(
                 4096,
                 128L << 20);
     }
-
-    public GroupConfig withLimits(int newMaxMemberCount, long newMaxStateBytes) {
-        return new GroupConfig(
-                initialRebalanceDelay,
-                heartbeatInterval,
-                sessionTimeout,
-                minSessionTimeout,
-                maxSessionTimeout,
-                assignmentInterval,
-                offsetRetention,
-                emptyGroupRetention,
-                newMaxMemberCount,
-                maxMemberBytes,
-                maxOffsetMetadataLength,
-                newMaxStateBytes);
-    }
 }

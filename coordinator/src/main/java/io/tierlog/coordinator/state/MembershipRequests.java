@@ -52,7 +52,7 @@ public final class MembershipRequests {
         for (LeaveGroupRequestData.MemberIdentity member : request.members()) {
             Errors error = switch (table.findMembership(request.groupId())) {
                 case ClassicGroup group -> group.leaveGroup(member.memberId(), member.groupInstanceId());
-                case ConsumerGroup group -> group.expelMember(member.memberId(), member.groupInstanceId());
+                case ConsumerGroup group -> group.removeMemberForAdmin(member.memberId(), member.groupInstanceId());
                 case null, default -> Errors.UNKNOWN_MEMBER_ID;
             };
             response.members()
