@@ -31,7 +31,7 @@ final class MetadataStateMachine implements ConsensusLog.StateMachine {
 
     @Override
     public boolean applyEntry(MetadataPosition position, byte[] encodedEntry) {
-        LogEntry entry = MetadataCodec.decodeValue(encodedEntry, LogEntry.class);
+        LogEntry entry = MetadataCodec.decodeEntry(encodedEntry);
         if (!state.acceptsEntry(position, entry)) {
             return false;
         }

@@ -127,7 +127,7 @@ final class ProposalQueue {
         LogEntry entry =
                 new LogEntry(term, leadershipId, state.getIndex(), wallClockMs, List.copyOf(builder.getRecords()));
         loop.handleCompletion(
-                context.log().appendEntry(MetadataCodec.encodeValue(entry)),
+                context.log().appendEntry(MetadataCodec.encodeEntry(entry)),
                 accepted -> {
                     if (accepted) {
                         commitActions.forEach(loop::runIfOpen);

@@ -16,6 +16,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -35,8 +36,6 @@ public final class MetadataCodec {
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
     private interface NamedSubtypes {}
 
-    record Entry(List<MetadataRecord> records) {}
-
     /** At most one component is set; none stands for {@link ControllerRequest.Done}. */
     record Result(
             ControllerRequest.@Nullable ProducerIdBlock producerIds,
@@ -45,12 +44,12 @@ public final class MetadataCodec {
 
     private MetadataCodec() {}
 
-    public static byte[] encodeEntry(List<MetadataRecord> records) {
-        return encodeValue(new Entry(records));
+    public static byte[] encodeEntry(LogEntry entry) {
+        return encodeValue(entry);
     }
 
-    public static List<MetadataRecord> decodeEntry(byte[] bytes) {
-        return decodeValue(bytes, Entry.class).records();
+    public static LogEntry decodeEntry(byte[] bytes) {
+        return decodeValue(bytes, LogEntry.class);
     }
 
     public static byte[] encodeSnapshot(MetadataImage image) {

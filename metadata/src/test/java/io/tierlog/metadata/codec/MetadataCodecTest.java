@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.wire.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class MetadataCodecTest {
-    private final byte[] entry =
-            MetadataCodec.encodeEntry(List.of(new MetadataRecord.ClusterFormatted(new UUID(1, 2), 3)));
+    private final byte[] entry = MetadataCodec.encodeEntry(
+            new LogEntry(4, 5, 6, 7, List.of(new MetadataRecord.ClusterFormatted(new UUID(1, 2), 3))));
 
     @Test
     void refusesEveryChangedByte() {

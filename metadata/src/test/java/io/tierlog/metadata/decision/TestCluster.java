@@ -10,7 +10,6 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
-import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.PendingDeletion;
@@ -27,7 +26,7 @@ import io.tierlog.metadata.rpc.ControllerRequest.CommitSegment;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.IsrMember;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
-import java.util.ArrayList;
+import io.tierlog.metadata.wire.LogEntry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +74,13 @@ final class TestCluster {
         try {
             return decision.apply(entry);
         } finally {
-            byte[] bytes = MetadataCodec.encodeEntry(entry.getRecords());
+            LogEntry logEntry = new LogEntry(
+                    1, 2, image.position().index(), LogEntry.UNKNOWN_WALL_CLOCK, List.copyOf(entry.getRecords()));
+            byte[] bytes = MetadataCodec.encodeEntry(logEntry);
             lastEntrySizeBytes = bytes.length;
-            List<MetadataRecord> records = MetadataCodec.decodeEntry(bytes);
-            assertThat(records).isEqualTo(new ArrayList<>(entry.getRecords()));
-            image = image.applyEntry(new MetadataPosition(1, image.position().index() + 1), records);
+            LogEntry decodedEntry = MetadataCodec.decodeEntry(bytes);
+            assertThat(decodedEntry).isEqualTo(logEntry);
+            image = image.applyEntry(new MetadataPosition(1, image.position().index() + 1), decodedEntry.records());
         }
     }
 
