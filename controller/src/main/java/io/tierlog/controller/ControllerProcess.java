@@ -95,10 +95,6 @@ public final class ControllerProcess implements AutoCloseable {
         }
     }
 
-    public Controller getController() {
-        return controller;
-    }
-
     public Metrics getMetrics() {
         return system.getEnvironment().metrics();
     }

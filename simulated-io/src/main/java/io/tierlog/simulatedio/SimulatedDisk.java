@@ -32,7 +32,9 @@ public final class SimulatedDisk {
     long readBytes;
     long writtenBytes;
     int openFileCount;
+    /** The number of modifying operations so far: writes, syncs, truncations and directory operations. */
     private long operationCount;
+
     private long crashOperationCount;
     private @Nullable Runnable crashAction;
 
@@ -100,11 +102,6 @@ public final class SimulatedDisk {
 
     public long getUsedBytes() {
         return tree.getUsedBytes();
-    }
-
-    /** Returns the number of modifying operations so far: writes, syncs, truncations and directory operations. */
-    public long getOperationCount() {
-        return operationCount;
     }
 
     /** Returns the number of file syncs and synced writes so far. */

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, a wall clock and at most one running process. */
 public final class SimulatedNode {
+    private static final int PROCESSOR_COUNT = 2;
+
     /** The wall-clock time at which every simulation starts: 2025-01-01T00:00:00Z. */
     public static final long INITIAL_WALL_CLOCK_MILLIS = 1_735_689_600_000L;
 
@@ -23,7 +25,7 @@ public final class SimulatedNode {
     private Predicate<Throwable> isFatalErrorAllowed = _ -> false;
     private @Nullable Predicate<String> stalledWorkerNames;
     private LatencyRange workerLatency = new LatencyRange(20_000, 1_000_000);
-    private int processorCount = 2;
+
     private long wallClockOffsetMillis;
     private boolean hasPower = true;
     private @Nullable SimulatedProcess process;
@@ -115,10 +117,6 @@ public final class SimulatedNode {
         wallClockOffsetMillis += shift.toMillis();
     }
 
-    public void setProcessorCount(int processorCount) {
-        this.processorCount = processorCount;
-    }
-
     /** Lets the fatal errors that match crash the node without failing the simulation. */
     public void allowFatalErrors(Predicate<Throwable> isAllowed) {
         isFatalErrorAllowed = isAllowed;
@@ -171,7 +169,7 @@ public final class SimulatedNode {
     }
 
     int getProcessorCount() {
-        return processorCount;
+        return PROCESSOR_COUNT;
     }
 
     long drawWorkerLatencyNanos() {

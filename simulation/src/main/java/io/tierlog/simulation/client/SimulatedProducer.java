@@ -9,12 +9,8 @@ import io.tierlog.simulation.cluster.ClientConnection;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.Objects;
-import java.util.Set;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +28,6 @@ public final class SimulatedProducer {
     private final PartitionHistory history;
     private final long producerId;
     private final ArrayDeque<Batch> pendingBatches = new ArrayDeque<>();
-    private final Set<Errors> receivedErrors = EnumSet.noneOf(Errors.class);
     private @Nullable ClientConnection connection;
     private @Nullable Timer timer;
     private int nextSequence;
@@ -70,10 +65,6 @@ public final class SimulatedProducer {
 
     public long getAcknowledgedBatchCount() {
         return acknowledgedBatchCount;
-    }
-
-    public Set<Errors> getReceivedErrors() {
-        return Collections.unmodifiableSet(receivedErrors);
     }
 
     /** Sends one new batch, unless five are in flight. */
@@ -172,7 +163,6 @@ public final class SimulatedProducer {
     }
 
     private void handleFailure(Batch batch, RequestException failure) {
-        receivedErrors.add(failure.getError());
         boolean retriable = failure.getError().exception() instanceof RetriableException;
         history.checkCondition(
                 retriable || !batch.equals(pendingBatches.peekFirst()),
