@@ -43,16 +43,20 @@ public record BrokerConfig(
                 List.copyOf(node.controllers().values()),
                 node.dataDirectory(),
                 node.advertisedAddress(),
-                new Endpoint(node.listenAddress().host(), node.replicationPort()),
-                new Endpoint(node.advertisedHost(), node.replicationPort()),
+                new Endpoint(node.listenAddress().host(), node.replication().port()),
+                new Endpoint(node.advertisedHost(), node.replication().port()),
                 node.rack(),
-                node.replicationCompression(),
+                node.replication().compression(),
                 node.shardCount(),
                 StorageConfig.createDefault(
                                 node.dataDirectory(), node.shardCount(), node.producerIdExpiration(), directMemoryBytes)
                         .limitToCapacity(node.localCapacityBytes()),
-                TieringConfig.createDefault(node.dataDirectory(), capacityBytes, directMemoryBytes)
-                        .withScrub(new ScrubConfig(node.scrubBytesPerSecond(), node.scrubInterval())),
+                TieringConfig.createDefault(
+                        node.dataDirectory(),
+                        capacityBytes,
+                        directMemoryBytes,
+                        new ScrubConfig(
+                                node.scrub().bytesPerSecond(), node.scrub().interval())),
                 Math.clamp(directMemoryBytes / 16 / node.shardCount(), 8 << 20, 256 << 20));
     }
 }

@@ -55,13 +55,13 @@ class LogStoreTest {
         StorageConfig config = StorageConfig.createDefault(SimulatedStorage.DIRECTORY, 2, Duration.ofDays(7), 4L << 30);
         assertThat(config.limitToCapacity(Long.MAX_VALUE))
                 .usingRecursiveComparison()
-                .ignoringFields("maxSpareBytes")
+                .ignoringFields("spareFiles.maxBytes")
                 .isEqualTo(config);
         for (long capacityBytes = 64 << 20; capacityBytes < 1L << 36; capacityBytes *= 3) {
             StorageConfig limited = config.limitToCapacity(capacityBytes);
-            assertThat(2 * (limited.getMaxWalBytes() + 2L * limited.walFileBytes()))
+            assertThat(2 * (limited.wal().getMaxBytes() + 2L * limited.wal().fileBytes()))
                     .isLessThan(capacityBytes / 5);
-            assertThat(limited.maxSpareBytes()).isEqualTo(capacityBytes / 16);
+            assertThat(limited.spareFiles().maxBytes()).isEqualTo(capacityBytes / 16);
         }
     }
 

@@ -152,18 +152,21 @@ class StorageModelTest {
             return new StorageConfig(
                     DIRECTORY,
                     random.nextInt(1, 4),
-                    Disk.BLOCK_SIZE * random.nextInt(16, 40),
-                    Disk.BLOCK_SIZE * random.nextInt(4, 20),
-                    Disk.BLOCK_SIZE * random.nextLong(1, 200),
-                    random.nextInt(1, 4000),
-                    Disk.BLOCK_SIZE * random.nextInt(2, 6),
-                    random.nextInt(1, 4000),
-                    random.nextInt(1, 5),
-                    random.nextInt(2000),
-                    random.nextInt(100_000),
-                    Duration.ofSeconds(2),
-                    Duration.ofSeconds(10),
-                    Duration.ofSeconds(10),
+                    new WalConfig(
+                            /* tailCacheBytes= */ Disk.BLOCK_SIZE * random.nextInt(16, 40),
+                            /* fileBytes= */ Disk.BLOCK_SIZE * random.nextInt(4, 20),
+                            /* checkpointBytes= */ Disk.BLOCK_SIZE * random.nextLong(1, 200),
+                            /* checkpointInterval= */ Duration.ofSeconds(10),
+                            /* bypassBytes= */ random.nextInt(1, 4000)),
+                    new SegmentFileConfig(
+                            /* ioBufferBytes= */ Disk.BLOCK_SIZE * random.nextInt(2, 6),
+                            /* indexIntervalBytes= */ random.nextInt(1, 4000),
+                            /* maxOpenFiles= */ random.nextInt(1, 5),
+                            /* flushDelay= */ Duration.ofSeconds(2)),
+                    new SpareFileConfig(
+                            /* minFileBytes= */ random.nextInt(2000),
+                            /* maxBytes= */ random.nextInt(100_000),
+                            /* expiration= */ Duration.ofSeconds(10)),
                     Duration.ofDays(7),
                     1000);
         }
@@ -207,7 +210,8 @@ class StorageModelTest {
             assertThat(paths.stream().filter(path -> path.toString().endsWith(".wal")))
                     .hasSizeLessThanOrEqualTo(2 * config.shardCount());
             assertThat(node.getDisk().getOpenFileCount())
-                    .isLessThanOrEqualTo(config.shardCount() * (config.maxOpenFiles() + 1));
+                    .isLessThanOrEqualTo(
+                            config.shardCount() * (config.segmentFiles().maxOpenFiles() + 1));
             checkAllSegments();
         }
 

@@ -1,6 +1,10 @@
 package io.tierlog.tiering;
 
+import static io.tierlog.common.config.ConfigChecks.checkMinimum;
+
+import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
+import io.tierlog.tiering.upload.UploadConfig;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 
@@ -9,50 +13,25 @@ import java.util.OptionalLong;
  *
  * @param localCapacityBytes the most that the data directory may hold; the file system's free space limits it too
  * @param chunkBytes the uncompressed size of the unit of compression, verification and caching
- * @param partBytes the size of an upload's parts; the store has a minimum
- * @param uploadMemoryBytes the parts that may be in flight
- * @param maxRangeBytes the most uncompressed bytes that one GET covers, unless a single chunk is larger
- * @param downloadMemoryBytes the GET responses that may be in flight
- * @param chunkCacheBytes the off-heap cache of downloaded chunks
- * @param indexCacheBytes the size of each of the on-heap caches of footers and of manifest pages
- * @param maxReadAheadBytes the read-ahead limit of one sequential reader
- * @param recentEntryCount the entries that stay in the metadata image; three times as many trigger a manifest page
- * @param pageEntryCount the most entries of a manifest page
- * @param scrub from the node's settings, through {@link #withScrub}
  */
 public record TieringConfig(
         Path dataDirectory,
         OptionalLong localCapacityBytes,
         int chunkBytes,
-        int partBytes,
-        long uploadMemoryBytes,
-        int maxRangeBytes,
-        long downloadMemoryBytes,
-        long chunkCacheBytes,
-        long indexCacheBytes,
-        long maxReadAheadBytes,
-        int recentEntryCount,
-        int pageEntryCount,
+        UploadConfig uploads,
+        ColdReadConfig coldReads,
         ScrubConfig scrub) {
     private static final int MIB = 1 << 20;
 
     public TieringConfig {
         checkMinimum("localCapacityBytes", localCapacityBytes.orElse(1), 1);
         checkMinimum("chunkBytes", chunkBytes, 1);
-        checkMinimum("partBytes", partBytes, 1);
-        checkMinimum("uploadMemoryBytes", uploadMemoryBytes, 2L * partBytes);
-        checkMinimum("maxRangeBytes", maxRangeBytes, chunkBytes);
-        checkMinimum("downloadMemoryBytes", downloadMemoryBytes, maxRangeBytes);
-        checkMinimum("chunkCacheBytes", chunkCacheBytes, maxRangeBytes);
-        checkMinimum("indexCacheBytes", indexCacheBytes, 1);
-        checkMinimum("maxReadAheadBytes", maxReadAheadBytes, 0);
-        checkMinimum("recentEntryCount", recentEntryCount, 1);
-        checkMinimum("pageEntryCount", pageEntryCount, 1);
+        checkMinimum("maxRangeBytes", coldReads.maxRangeBytes(), chunkBytes);
     }
 
     /** Returns the production settings, which use about 40% of the process's {@code directMemoryBytes}. */
     public static TieringConfig createDefault(
-            Path dataDirectory, OptionalLong localCapacityBytes, long directMemoryBytes) {
+            Path dataDirectory, OptionalLong localCapacityBytes, long directMemoryBytes, ScrubConfig scrub) {
         long memoryBytes = directMemoryBytes * 2 / 5;
         long uploadMemoryBytes = Math.clamp(memoryBytes * 3 / 16, 16L * MIB, 512L * MIB);
         long downloadMemoryBytes = Math.clamp(memoryBytes / 8, 8L * MIB, 512L * MIB);
@@ -61,60 +40,41 @@ public record TieringConfig(
         return new TieringConfig(
                 dataDirectory,
                 localCapacityBytes,
-                256 << 10,
-                8 * MIB,
-                uploadMemoryBytes,
-                4 * MIB,
-                downloadMemoryBytes,
-                chunkCacheBytes,
-                48 * MIB,
-                96 * MIB,
-                16,
-                2048,
-                ScrubConfig.DISABLED);
+                /* chunkBytes= */ 256 << 10,
+                new UploadConfig(
+                        /* partBytes= */ 8 * MIB,
+                        /* memoryBytes= */ uploadMemoryBytes,
+                        /* recentEntryCount= */ 16,
+                        /* pageEntryCount= */ 2048),
+                new ColdReadConfig(
+                        /* maxRangeBytes= */ 4 * MIB,
+                        downloadMemoryBytes,
+                        chunkCacheBytes,
+                        /* indexCacheBytes= */ 48 * MIB,
+                        /* maxReadAheadBytes= */ 96 * MIB),
+                scrub);
     }
 
     /**
      * Returns sizes of a few KiB, with which short simulations reach every limit. The store must accept parts of {@link
-     * #partBytes}.
+     * UploadConfig#partBytes}.
      */
-    public static TieringConfig createTiny(Path dataDirectory, OptionalLong localCapacityBytes) {
+    public static TieringConfig createTiny(Path dataDirectory, OptionalLong localCapacityBytes, ScrubConfig scrub) {
         return new TieringConfig(
                 dataDirectory,
                 localCapacityBytes,
-                512,
-                2048,
-                16 << 10,
-                2048,
-                16 << 10,
-                32 << 10,
-                8 << 10,
-                8 << 10,
-                2,
-                12,
-                ScrubConfig.DISABLED);
-    }
-
-    public TieringConfig withScrub(ScrubConfig newScrub) {
-        return new TieringConfig(
-                dataDirectory,
-                localCapacityBytes,
-                chunkBytes,
-                partBytes,
-                uploadMemoryBytes,
-                maxRangeBytes,
-                downloadMemoryBytes,
-                chunkCacheBytes,
-                indexCacheBytes,
-                maxReadAheadBytes,
-                recentEntryCount,
-                pageEntryCount,
-                newScrub);
-    }
-
-    private static void checkMinimum(String name, long value, long minimum) {
-        if (value < minimum) {
-            throw new IllegalArgumentException("%s=%d is below the minimum of %d".formatted(name, value, minimum));
-        }
+                /* chunkBytes= */ 512,
+                new UploadConfig(
+                        /* partBytes= */ 2048,
+                        /* memoryBytes= */ 16 << 10,
+                        /* recentEntryCount= */ 2,
+                        /* pageEntryCount= */ 12),
+                new ColdReadConfig(
+                        /* maxRangeBytes= */ 2048,
+                        /* downloadMemoryBytes= */ 16 << 10,
+                        /* chunkCacheBytes= */ 32 << 10,
+                        /* indexCacheBytes= */ 8 << 10,
+                        /* maxReadAheadBytes= */ 8 << 10),
+                scrub);
     }
 }

@@ -7,7 +7,9 @@ import io.tierlog.common.RequestException;
 import io.tierlog.simulatedio.StoreCall.Operation;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
+import io.tierlog.tiering.upload.UploadConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,16 +28,18 @@ class ColdReadTest {
     private static final TieringConfig SCALED_CONFIG = new TieringConfig(
             TestBroker.DIRECTORY,
             OptionalLong.empty(),
-            1024,
-            32 << 10,
-            768 << 10,
-            16 << 10,
-            512 << 10,
-            2560 << 10,
-            4 << 20,
-            384 << 10,
-            16,
-            2048,
+            /* chunkBytes= */ 1024,
+            new UploadConfig(
+                    /* partBytes= */ 32 << 10,
+                    /* memoryBytes= */ 768 << 10,
+                    /* recentEntryCount= */ 16,
+                    /* pageEntryCount= */ 2048),
+            new ColdReadConfig(
+                    /* maxRangeBytes= */ 16 << 10,
+                    /* downloadMemoryBytes= */ 512 << 10,
+                    /* chunkCacheBytes= */ 2560 << 10,
+                    /* indexCacheBytes= */ 4 << 20,
+                    /* maxReadAheadBytes= */ 384 << 10),
             ScrubConfig.DISABLED);
 
     private static final int FETCH_BYTES = 4096;
@@ -133,7 +137,7 @@ class ColdReadTest {
                 .isLessThan(300);
         greedyReads.forEach(fixture.simulation::await);
         assertThat(fixture.leader.getMetric("tiering_chunk_cache_bytes"))
-                .isLessThanOrEqualTo((double) SCALED_CONFIG.chunkCacheBytes());
+                .isLessThanOrEqualTo((double) SCALED_CONFIG.coldReads().chunkCacheBytes());
     }
 
     @Test

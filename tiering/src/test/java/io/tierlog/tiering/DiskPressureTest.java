@@ -3,7 +3,9 @@ package io.tierlog.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
+import io.tierlog.tiering.upload.UploadConfig;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -21,16 +23,18 @@ class DiskPressureTest {
             new TieringConfig(
                     TestBroker.DIRECTORY,
                     OptionalLong.of(CAPACITY_BYTES),
-                    16 << 10,
-                    64 << 10,
-                    1 << 20,
-                    64 << 10,
-                    1 << 20,
-                    1 << 20,
-                    1 << 20,
-                    1 << 20,
-                    16,
-                    2048,
+                    /* chunkBytes= */ 16 << 10,
+                    new UploadConfig(
+                            /* partBytes= */ 64 << 10,
+                            /* memoryBytes= */ 1 << 20,
+                            /* recentEntryCount= */ 16,
+                            /* pageEntryCount= */ 2048),
+                    new ColdReadConfig(
+                            /* maxRangeBytes= */ 64 << 10,
+                            /* downloadMemoryBytes= */ 1 << 20,
+                            /* chunkCacheBytes= */ 1 << 20,
+                            /* indexCacheBytes= */ 1 << 20,
+                            /* maxReadAheadBytes= */ 1 << 20),
                     ScrubConfig.DISABLED));
     private final Simulation simulation = fixture.simulation;
     private final long[] nextWriteNanos = new long[2];

@@ -98,15 +98,8 @@ class ScrubberTest {
                 old.dataDirectory(),
                 old.localCapacityBytes(),
                 2 * old.chunkBytes(),
-                old.partBytes(),
-                old.uploadMemoryBytes(),
-                old.maxRangeBytes(),
-                old.downloadMemoryBytes(),
-                old.chunkCacheBytes(),
-                old.indexCacheBytes(),
-                old.maxReadAheadBytes(),
-                old.recentEntryCount(),
-                old.pageEntryCount(),
+                old.uploads(),
+                old.coldReads(),
                 old.scrub());
         fixture.changeEpoch(true);
         damageObject(getKey(0), Damage.CHUNK);
@@ -181,7 +174,7 @@ class ScrubberTest {
     }
 
     private void uploadSegments(ScrubConfig config, int segmentCount, int batchCount, String... settings) {
-        fixture = new TieringFixture(1, "events", 1, TieringFixture.TINY_CONFIG.withScrub(config), settings);
+        fixture = new TieringFixture(1, "events", 1, TieringFixture.createTinyConfig(config), settings);
         bucket = fixture.store.getBucket();
         fixture.writeSegments(0, segmentCount, batchCount, 300);
         fixture.waitUntilUploaded();

@@ -116,11 +116,7 @@ class StoreOutageTest {
 
     private void writeRemoteHistory(ScrubConfig scrubConfig) {
         fixture = new TieringFixture(
-                1,
-                "events",
-                PARTITION_COUNT,
-                TieringFixture.TINY_CONFIG.withScrub(scrubConfig),
-                "local.retention.ms=0");
+                1, "events", PARTITION_COUNT, TieringFixture.createTinyConfig(scrubConfig), "local.retention.ms=0");
         simulation = fixture.simulation;
         store = fixture.store;
         writeSegments(1, 1);

@@ -17,6 +17,7 @@ import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.batch.RecordBatches;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.format.ManifestPages;
+import io.tierlog.tiering.scrub.ScrubConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -34,7 +35,7 @@ import org.apache.kafka.common.compress.Compression;
 
 /** One topic that one simulated broker leads, and a record of everything written to it. */
 final class TieringFixture {
-    static final TieringConfig TINY_CONFIG = TieringConfig.createTiny(TestBroker.DIRECTORY, OptionalLong.empty());
+    static final TieringConfig TINY_CONFIG = createTinyConfig(ScrubConfig.DISABLED);
 
     final Simulation simulation;
     final RandomGenerator random;
@@ -60,7 +61,7 @@ final class TieringFixture {
         simulation = new Simulation(seed);
         random = simulation.getRandom();
         store = simulation.getObjectStore();
-        store.getBucket().setMinimumPartBytes(config.partBytes());
+        store.getBucket().setMinimumPartBytes(config.uploads().partBytes());
         storageConfig = StorageConfig.createTiny(TestBroker.DIRECTORY, 1, Duration.ofDays(7));
         controller = new TestController(simulation);
         registerBroker();
@@ -72,6 +73,10 @@ final class TieringFixture {
         leader = new TestBroker(this, "leader", config);
         startLeading();
         simulation.addEventHook(this::checkNothingIsEvictedBeforeItsCommit);
+    }
+
+    static TieringConfig createTinyConfig(ScrubConfig scrub) {
+        return TieringConfig.createTiny(TestBroker.DIRECTORY, OptionalLong.empty(), scrub);
     }
 
     void alterSettings(String... settings) {

@@ -22,6 +22,7 @@ import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.format.ManifestPages;
 import io.tierlog.tiering.format.ObjectKeys;
 import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.tiering.scrub.ScrubConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -68,7 +69,7 @@ final class SyntheticCatalog {
     SyntheticCatalog(CatalogOptions options, Path bucketDirectory) {
         this.options = options;
         this.bucketDirectory = bucketDirectory;
-        this.tiering = TieringConfig.createDefault(bucketDirectory, OptionalLong.empty(), 0);
+        this.tiering = TieringConfig.createDefault(bucketDirectory, OptionalLong.empty(), 0, ScrubConfig.DISABLED);
     }
 
     /** Writes the objects, and returns the image of a cluster that was stopped with everything uploaded. */
@@ -189,11 +190,13 @@ final class SyntheticCatalog {
                                 writeObject(ObjectKeys.formatSegmentKey(clusterId, partitionId, entry), new byte[0])))
                         .toList());
         // The partitions are at all stages between two rewrites of their last page.
-        int pagedCount = entries.size() - tiering.recentEntryCount() - random.nextInt(2 * tiering.recentEntryCount());
+        int pagedCount = entries.size()
+                - tiering.uploads().recentEntryCount()
+                - random.nextInt(2 * tiering.uploads().recentEntryCount());
         List<PageReference> pages = new ArrayList<>();
-        for (int index = 0; index < pagedCount; index += tiering.pageEntryCount()) {
-            List<RemoteSegment> pageEntries =
-                    entries.subList(index, Math.min(pagedCount, index + tiering.pageEntryCount()));
+        for (int index = 0; index < pagedCount; index += tiering.uploads().pageEntryCount()) {
+            List<RemoteSegment> pageEntries = entries.subList(
+                    index, Math.min(pagedCount, index + tiering.uploads().pageEntryCount()));
             ManifestPages.EncodedPage page = ManifestPages.encodePage(
                     partitionId, createId(random), pageEntries.getLast().uploaderEpoch(), pageEntries, 0);
             writeObject(ObjectKeys.formatPageKey(clusterId, partitionId, page.reference()), page.content());

@@ -74,9 +74,9 @@ public final class LocalRestore {
         String sessionToken = environment.get("AWS_SESSION_TOKEN");
         return new S3ObjectStore(
                 new S3Config(
-                        config.storeBucket(),
-                        config.storeEndpoint(),
-                        config.storeRegion() != null ? config.storeRegion() : environment.get("AWS_REGION"),
+                        config.store().bucket(),
+                        config.store().endpoint(),
+                        config.store().region() != null ? config.store().region() : environment.get("AWS_REGION"),
                         StaticCredentialsProvider.create(
                                 sessionToken == null
                                         ? AwsBasicCredentials.create(accessKeyId, secretAccessKey)

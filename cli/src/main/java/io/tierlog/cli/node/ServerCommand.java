@@ -40,7 +40,9 @@ public final class ServerCommand implements Callable<Integer> {
             String probeName = config.role().name().toLowerCase(Locale.ROOT) + "-" + config.nodeId();
             List<BucketCheck.Problem> problems = BucketCheck.findProblems(store, probeName);
             if (problems.isEmpty()) {
-                LOGGER.info("Bucket check: bucket={} has every required permission and feature", config.storeBucket());
+                LOGGER.info(
+                        "Bucket check: bucket={} has every required permission and feature",
+                        config.store().bucket());
             }
             for (BucketCheck.Problem problem : problems) {
                 if (problem.severity() == BucketCheck.Severity.ERROR) {

@@ -46,7 +46,8 @@ class ClusterLayoutTest {
         NodeConfig config = NodeConfig.load(node.getConfigFile());
         assertThat(config.dataDirectory()).isEqualTo(node.getDataDirectory());
         assertThat(layout.listPorts(node.name()))
-                .containsExactly(config.listenAddress().port(), config.replicationPort(), config.httpPort());
+                .containsExactly(
+                        config.listenAddress().port(), config.replication().port(), config.httpPort());
     }
 
     @Test

@@ -22,9 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the Kafka listener of a broker, or the RPC listener of a controller; the node's other ports bind
  *     to the same host
  * @param advertisedHost the host at which clients and other nodes reach this node
- * @param replicationPort unused by a controller
- * @param storeEndpoint null for Amazon S3; otherwise it implies path-style addressing
- * @param storeRegion null for the AWS SDK's default
+ * @param replication unused by a controller
  * @param localCapacityBytes {@link Long#MAX_VALUE} if only the file system limits the local data
  */
 public record NodeConfig(
@@ -34,17 +32,13 @@ public record NodeConfig(
         SortedMap<Integer, Endpoint> controllers,
         Endpoint listenAddress,
         String advertisedHost,
-        int replicationPort,
+        Replication replication,
         int httpPort,
         SecurityConfig security,
         @Nullable String rack,
-        boolean replicationCompression,
-        String storeBucket,
-        @Nullable URI storeEndpoint,
-        @Nullable String storeRegion,
+        Store store,
         long localCapacityBytes,
-        long scrubBytesPerSecond,
-        Duration scrubInterval,
+        Scrub scrub,
         int shardCount,
         Duration producerIdExpiration) {
     private static final Endpoint DEFAULT_BROKER_ADDRESS = new Endpoint("127.0.0.1", 9092);
@@ -55,6 +49,21 @@ public record NodeConfig(
         BROKER,
         CONTROLLER
     }
+
+    /** The {@code replication.*} settings. */
+    public record Replication(int port, boolean compression) {}
+
+    /**
+     * The {@code store.*} settings.
+     *
+     * @param endpoint null for Amazon S3; otherwise it implies path-style addressing
+     * @param region null for the AWS SDK's default
+     */
+    public record Store(
+            String bucket, @Nullable URI endpoint, @Nullable String region) {}
+
+    /** The {@code scrub.*} settings. */
+    public record Scrub(long bytesPerSecond, Duration interval) {}
 
     public NodeConfig {
         controllers = Collections.unmodifiableSortedMap(new TreeMap<>(controllers));
@@ -94,17 +103,20 @@ public record NodeConfig(
                 Settings.ADVERTISED_HOST
                         .findValue(values)
                         .orElse((role == Role.BROKER ? listenAddress : defaultAddress).host()),
-                Settings.REPLICATION_PORT.findValue(values).orElse(port + 50),
+                new Replication(
+                        Settings.REPLICATION_PORT.findValue(values).orElse(port + 50),
+                        Settings.REPLICATION_COMPRESSION.findValue(values).orElse(true)),
                 Settings.HTTP_PORT.findValue(values).orElse(port + (role == Role.BROKER ? 100 : 2)),
                 SecurityConfig.parse(values),
                 Settings.RACK.findValue(values).orElse(null),
-                Settings.REPLICATION_COMPRESSION.findValue(values).orElse(true),
-                Settings.STORE_BUCKET.getRequiredValue(values),
-                Settings.STORE_ENDPOINT.findValue(values).orElse(null),
-                Settings.STORE_REGION.findValue(values).orElse(null),
+                new Store(
+                        Settings.STORE_BUCKET.getRequiredValue(values),
+                        Settings.STORE_ENDPOINT.findValue(values).orElse(null),
+                        Settings.STORE_REGION.findValue(values).orElse(null)),
                 Settings.LOCAL_CAPACITY_BYTES.findValue(values).orElse(Long.MAX_VALUE),
-                Settings.SCRUB_BYTES_PER_SECOND.findValue(values).orElse(64L << 20),
-                Settings.SCRUB_INTERVAL.findValue(values).orElse(Duration.ofDays(7)),
+                new Scrub(
+                        Settings.SCRUB_BYTES_PER_SECOND.findValue(values).orElse(64L << 20),
+                        Settings.SCRUB_INTERVAL.findValue(values).orElse(Duration.ofDays(7))),
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)));
         config.validateAddresses();
@@ -144,7 +156,7 @@ public record NodeConfig(
         Map<Integer, String> usesByPort = new HashMap<>();
         reservePort(usesByPort, listenAddress.port(), Settings.LISTEN_ADDRESS.key());
         if (role == Role.BROKER) {
-            reservePort(usesByPort, replicationPort, Settings.REPLICATION_PORT.key());
+            reservePort(usesByPort, replication.port(), Settings.REPLICATION_PORT.key());
         } else {
             reservePort(usesByPort, listenAddress.port() + 1, "Raft port");
         }

@@ -36,12 +36,12 @@ class NodeConfigTest {
     void appliesBrokerDefaults() {
         NodeConfig config = NodeConfig.parse(values);
         assertThat(config.advertisedAddress()).isEqualTo(config.listenAddress()).hasToString("127.0.0.1:9092");
-        assertThat(config.replicationPort()).isEqualTo(9142);
+        assertThat(config.replication().port()).isEqualTo(9142);
         assertThat(config.httpPort()).isEqualTo(9192);
         assertThat(config.localCapacityBytes()).isEqualTo(Long.MAX_VALUE);
         assertThat(config.producerIdExpiration()).hasDays(7);
         assertThat(config.shardCount()).isBetween(1, 8);
-        assertThat(config.storeEndpoint()).isNull();
+        assertThat(config.store().endpoint()).isNull();
     }
 
     @Test
@@ -74,7 +74,7 @@ class NodeConfigTest {
         assertThat(config.role()).isEqualTo(NodeConfig.Role.BROKER);
         assertThat(config.nodeId()).isEqualTo(5);
         assertThat(config.dataDirectory()).isEqualTo(Path.of("/data"));
-        assertThat(config.storeEndpoint()).hasToString("http://store:9000");
+        assertThat(config.store().endpoint()).hasToString("http://store:9000");
         assertThat(config.rack()).isNull();
     }
 

@@ -43,14 +43,14 @@ public record S3Config(
     }
 
     static S3Config createForNode(NodeConfig node, Map<String, String> environment) {
-        String region = node.storeRegion();
-        if (region == null && node.storeEndpoint() != null) {
+        String region = node.store().region();
+        if (region == null && node.store().endpoint() != null) {
             // Without a region the SDK would query the instance metadata service, which only Amazon's machines have.
             region = environment.getOrDefault("AWS_REGION", DEFAULT_ENDPOINT_REGION);
         }
         return new S3Config(
-                node.storeBucket(),
-                node.storeEndpoint(),
+                node.store().bucket(),
+                node.store().endpoint(),
                 region,
                 DefaultCredentialsProvider.builder().build(),
                 DEFAULT_BASE_TIMEOUT);

@@ -68,15 +68,18 @@ final class BrokerSettings {
                 ConfigDef.Type.LIST,
                 config.security().getClientProtocol() + "://" + config.advertisedAddress(),
                 true);
-        addSetting("replication.port", ConfigDef.Type.INT, config.replicationPort(), true);
+        addSetting("replication.port", ConfigDef.Type.INT, config.replication().port(), true);
         addSetting("http.port", ConfigDef.Type.INT, config.httpPort(), true);
-        addSetting("store.bucket", ConfigDef.Type.STRING, config.storeBucket(), true);
-        addSetting("store.endpoint", ConfigDef.Type.STRING, config.storeEndpoint(), true);
-        addSetting("store.region", ConfigDef.Type.STRING, config.storeRegion(), true);
+        addSetting("store.bucket", ConfigDef.Type.STRING, config.store().bucket(), true);
+        addSetting("store.endpoint", ConfigDef.Type.STRING, config.store().endpoint(), true);
+        addSetting("store.region", ConfigDef.Type.STRING, config.store().region(), true);
         addSetting("local.capacity.bytes", ConfigDef.Type.LONG, config.localCapacityBytes(), true);
-        addSetting("scrub.bytes.per.second", ConfigDef.Type.LONG, config.scrubBytesPerSecond(), true);
+        addSetting("scrub.bytes.per.second", ConfigDef.Type.LONG, config.scrub().bytesPerSecond(), true);
         addSetting(
-                "scrub.interval.ms", ConfigDef.Type.LONG, config.scrubInterval().toMillis(), true);
+                "scrub.interval.ms",
+                ConfigDef.Type.LONG,
+                config.scrub().interval().toMillis(),
+                true);
         addSetting("shard.count", ConfigDef.Type.INT, config.shardCount(), true);
         addSetting(
                 "producer.id.expiration.ms",

@@ -45,7 +45,7 @@ public final class ClientConnection {
 
     private final Channel channel;
     private final InetSocketAddress remoteAddress;
-    private final ListenerConfig config;
+    private final ListenerConfig.ConnectionLimits limits;
     private final FrameReader frames;
     private final ClientSession session;
     private final ShardAffinity affinity = new ShardAffinity();
@@ -72,8 +72,8 @@ public final class ClientConnection {
         this.channel = channel;
         this.remoteAddress = remoteAddress;
         this.shard = shard;
-        this.config = shard.getConfig();
-        this.frames = new FrameReader(config, channel.alloc());
+        this.limits = shard.getConfig().connectionLimits();
+        this.frames = new FrameReader(shard.getConfig().frameLimits(), channel.alloc());
         this.session = new ClientSession(
                 shard.getSecurity().policy(), remoteAddress.getAddress().getHostAddress());
         frames.setSmallFramesOnly(!session.isAuthenticated());
@@ -274,14 +274,14 @@ public final class ClientConnection {
     }
 
     private boolean canStartRequest() {
-        if (throttled || migrationTarget != null || unwrittenBytes >= config.maxConnectionUnwrittenBytes()) {
+        if (throttled || migrationTarget != null || unwrittenBytes >= limits.maxUnwrittenBytes()) {
             return false;
         }
         return exchanges.isEmpty()
                 || (frames.isProduceFrame()
                         && exchanges.getLast().allowsPipelining()
-                        && exchanges.size() < config.maxConnectionRequests()
-                        && inFlightBytes < config.maxConnectionRequestBytes());
+                        && exchanges.size() < limits.maxRequestCount()
+                        && inFlightBytes < limits.maxRequestBytes());
     }
 
     private void startRequest(int frameBytes) {

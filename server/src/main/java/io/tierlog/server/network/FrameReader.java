@@ -28,7 +28,7 @@ final class FrameReader {
     private static final int MIN_FRAME_BYTES = 8;
     private static final int PREFIX_BYTES = Integer.BYTES + Short.BYTES;
 
-    private final ListenerConfig config;
+    private final ListenerConfig.FrameLimits limits;
     private final ByteBufAllocator allocator;
 
     /** The unconsumed input, which starts at a frame boundary. */
@@ -38,8 +38,8 @@ final class FrameReader {
     private int lastFrameBytes;
     private boolean smallFramesOnly;
 
-    FrameReader(ListenerConfig config, ByteBufAllocator allocator) {
-        this.config = config;
+    FrameReader(ListenerConfig.FrameLimits limits, ByteBufAllocator allocator) {
+        this.limits = limits;
         this.allocator = allocator;
     }
 
@@ -82,7 +82,7 @@ final class FrameReader {
             return INCOMPLETE;
         }
         int frameBytes = buffer.getInt(buffer.readerIndex());
-        int maxFrameBytes = isProduceFrame() ? config.maxProduceFrameBytes() : config.maxOtherFrameBytes();
+        int maxFrameBytes = isProduceFrame() ? limits.maxProduceBytes() : limits.maxOtherBytes();
         maxFrameBytes = smallFramesOnly ? SMALL_FRAME_BYTES : maxFrameBytes;
         if (frameBytes < MIN_FRAME_BYTES || frameBytes > maxFrameBytes) {
             throw new InvalidRequestException("Request size=%d is outside the range from %d to %d bytes"

@@ -4,14 +4,9 @@ import io.tierlog.metadata.TopicConfig;
 import java.time.Duration;
 
 /**
- * The limits of the client listener. The limits on bytes that name no connection apply to each event loop.
+ * The limits of the client listener. {@code maxRequestBytes} and {@code maxUnwrittenBytes} apply to each event loop.
  *
  * @param maxConnections further connections are closed at once
- * @param maxProduceFrameBytes a larger Produce request closes the connection
- * @param maxOtherFrameBytes the limit for every other request type, which is parsed into heap objects
- * @param maxConnectionRequests a connection with this many requests in flight starts no further one
- * @param maxConnectionRequestBytes the same limit in bytes
- * @param maxConnectionUnwrittenBytes a connection with this many unwritten response bytes starts no further request
  * @param maxRequestBytes incomplete frames and Produce requests in flight; at the limit, only small requests of
  *     otherwise idle connections are read
  * @param maxUnwrittenBytes responses that the sockets have not accepted; at the limit, fetches return little data
@@ -20,29 +15,42 @@ import java.time.Duration;
  */
 public record ListenerConfig(
         int maxConnections,
-        int maxProduceFrameBytes,
-        int maxOtherFrameBytes,
-        int maxConnectionRequests,
-        int maxConnectionRequestBytes,
-        int maxConnectionUnwrittenBytes,
+        FrameLimits frameLimits,
+        ConnectionLimits connectionLimits,
         long maxRequestBytes,
         long maxUnwrittenBytes,
         Duration stallTimeout,
         Duration idleTimeout) {
+    /**
+     * The request sizes above which a connection is closed.
+     *
+     * @param maxOtherBytes for every request type but Produce, since those are parsed into heap objects
+     */
+    public record FrameLimits(int maxProduceBytes, int maxOtherBytes) {}
+
+    /**
+     * The limits at which one connection starts no further request.
+     *
+     * @param maxRequestCount requests in flight
+     * @param maxRequestBytes the bytes of those requests
+     * @param maxUnwrittenBytes response bytes that the socket has not accepted
+     */
+    public record ConnectionLimits(int maxRequestCount, int maxRequestBytes, int maxUnwrittenBytes) {}
 
     /** Returns the limits for a process that may use {@code memoryBytes} for client buffers on all event loops together. */
     public static ListenerConfig createDefault(int loopCount, long memoryBytes, int maxConnections) {
         long budgetBytes = memoryBytes / loopCount / 2;
         return new ListenerConfig(
                 maxConnections,
-                4 * TopicConfig.MAX_MESSAGE_BYTES_LIMIT,
-                8 << 20,
-                1024,
-                16 << 20,
-                256 << 10,
-                budgetBytes,
-                budgetBytes,
-                Duration.ofSeconds(2),
-                Duration.ofMinutes(10));
+                new FrameLimits(
+                        /* maxProduceBytes= */ 4 * TopicConfig.MAX_MESSAGE_BYTES_LIMIT, /* maxOtherBytes= */ 8 << 20),
+                new ConnectionLimits(
+                        /* maxRequestCount= */ 1024,
+                        /* maxRequestBytes= */ 16 << 20,
+                        /* maxUnwrittenBytes= */ 256 << 10),
+                /* maxRequestBytes= */ budgetBytes,
+                /* maxUnwrittenBytes= */ budgetBytes,
+                /* stallTimeout= */ Duration.ofSeconds(2),
+                /* idleTimeout= */ Duration.ofMinutes(10));
     }
 }

@@ -338,11 +338,9 @@ class KafkaListenerTest {
     private static ListenerConfig createConfig(Duration idleTimeout) {
         return new ListenerConfig(
                 MAX_CONNECTIONS,
-                8 << 20,
-                1_200_000,
-                MAX_CONNECTION_REQUESTS,
-                4 << 20,
-                256 << 10,
+                new ListenerConfig.FrameLimits(/* maxProduceBytes= */ 8 << 20, /* maxOtherBytes= */ 1_200_000),
+                new ListenerConfig.ConnectionLimits(
+                        MAX_CONNECTION_REQUESTS, /* maxRequestBytes= */ 4 << 20, /* maxUnwrittenBytes= */ 256 << 10),
                 BUDGET_BYTES,
                 BUDGET_BYTES,
                 Duration.ofSeconds(1),

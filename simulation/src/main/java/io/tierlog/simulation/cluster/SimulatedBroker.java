@@ -89,8 +89,8 @@ public final class SimulatedBroker {
                 true,
                 shardCount,
                 StorageConfig.createTiny(DATA_DIRECTORY, shardCount, producerExpiration),
-                TieringConfig.createTiny(DATA_DIRECTORY, capacityBytes)
-                        .withScrub(new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
+                TieringConfig.createTiny(
+                        DATA_DIRECTORY, capacityBytes, new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
                 32 << 10);
         try {
             Broker started = Broker.start(

@@ -99,8 +99,8 @@ public final class DataDirectory {
                 isDamaged,
                 environment.random().nextLong(),
                 config.shardCount(),
-                config.tailCacheBytes(),
-                config.walFileBytes());
+                config.wal().tailCacheBytes(),
+                config.wal().fileBytes());
         long nextFileId =
                 checkpoints.stream().mapToLong(Checkpoint::nextFileId).max().orElse(0);
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
@@ -113,7 +113,7 @@ public final class DataDirectory {
             Path walDirectory = getShardPaths(metadata, shardIndex).walDirectory();
             disk.createDirectoriesDurably(walRoot);
             disk.createDirectoriesDurably(walDirectory);
-            new WalFiles(disk, walDirectory, config.walFileBytes()).reserveFiles(0, 0);
+            new WalFiles(disk, walDirectory, config.wal().fileBytes()).reserveFiles(0, 0);
             Checkpoint.writeFile(disk, walDirectory, new Checkpoint(0, nextFileId, logs).encodePayload(0));
         }
         writeMetadata(metadata);

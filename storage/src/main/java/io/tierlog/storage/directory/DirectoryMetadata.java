@@ -47,6 +47,6 @@ public record DirectoryMetadata(
 
     /** Returns {@code config} with the sizes that the WALs were written with. */
     public StorageConfig applyLayout(StorageConfig config) {
-        return config.withWalSizes(shardCount, tailCacheBytes, walFileBytes, config.checkpointBytes());
+        return config.withWalLayout(shardCount, tailCacheBytes, walFileBytes);
     }
 }

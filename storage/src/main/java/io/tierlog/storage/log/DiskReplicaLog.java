@@ -293,7 +293,7 @@ final class DiskReplicaLog implements ReplicaLog {
         int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
         store.flusher.addUnflushedBatch(this, sizeBytes);
         tailIndex.addBatch(position, state.endOffset, cachedPosition);
-        segment.summary.addBatch(buffer, index, config.indexIntervalBytes());
+        segment.summary.addBatch(buffer, index, config.segmentFiles().indexIntervalBytes());
         state.producers.addBatch(buffer, index, state.highWatermark, store.clusterTimeMs, config.maxProducers());
         state.endOffset = segment.getEndOffset();
         state.sizeBytes += sizeBytes;

@@ -51,7 +51,8 @@ final class SegmentFlusher {
         this.config = context.config();
         this.tasks = new FileTaskQueue(context);
         this.ring = ring;
-        this.writer = new SegmentFileWriter(context.segmentIo(), config.maxOpenFiles());
+        this.writer =
+                new SegmentFileWriter(context.segmentIo(), config.segmentFiles().maxOpenFiles());
         this.onSpaceFreed = onSpaceFreed;
         Metrics metrics = context.environment().metrics();
         writtenBytes =
@@ -144,7 +145,7 @@ final class SegmentFlusher {
                 continue;
             }
             Segment segment = log.state.segments.getLast();
-            if (log.unsealedBytes < config.bypassBytes() || segment.isTruncated) {
+            if (log.unsealedBytes < config.wal().bypassBytes() || segment.isTruncated) {
                 if (segment.getSizeBytes() - segment.submitted.getSizeBytes() >= config.getFlushBytes()) {
                     flushLog(log);
                 }

@@ -80,7 +80,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
                 ring,
                 walFiles,
                 paths.salt(),
-                context.config().ioBufferBytes(),
+                context.config().segmentFiles().ioBufferBytes(),
                 this);
         flusher = new SegmentFlusher(context, ring, this::handleFreedSpace);
         checkpointer = new WalCheckpointer(context, this, paths.walDirectory(), walFiles, checkpoint.walPosition());
@@ -289,7 +289,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     private boolean hasSpace(int sizeBytes) {
         return hasRingSpace(sizeBytes)
                 && wal.getFileEndPosition() - checkpointer.getDurablePosition()
-                        < context.config().getMaxWalBytes();
+                        < context.config().wal().getMaxBytes();
     }
 
     /** The reserve leaves capacity for the markers and other changes that a caller makes between its check and its append. */
@@ -314,7 +314,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         if (!isFlushScheduled && flusher.hasUnflushedLogs()) {
             isFlushScheduled = true;
             long position = wal.getEndPosition();
-            context.loop().schedule(context.config().flushDelay(), () -> {
+            context.loop().schedule(context.config().segmentFiles().flushDelay(), () -> {
                 isFlushScheduled = false;
                 flusher.flushBelow(position);
                 scheduleFlush();

@@ -44,7 +44,7 @@ public final class ShardRecovery implements WalReader.Handler {
             disk.syncDirectory(paths.walDirectory());
         }
         WalFiles files =
-                new WalFiles(disk, paths.walDirectory(), context.config().walFileBytes());
+                new WalFiles(disk, paths.walDirectory(), context.config().wal().fileBytes());
         Checkpoint checkpoint;
         try {
             checkpoint = Checkpoint.readFile(disk, paths.walDirectory(), paths.logsDirectory());

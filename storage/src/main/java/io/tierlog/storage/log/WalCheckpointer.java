@@ -68,7 +68,7 @@ final class WalCheckpointer {
         if (isRunning) {
             return;
         }
-        if ((isDue || walBytes >= context.config().checkpointBytes()) && store.wal.isSealed()) {
+        if ((isDue || walBytes >= context.config().wal().checkpointBytes()) && store.wal.isSealed()) {
             startCheckpoint();
         } else if (walBytes > 0 || walFiles.hasExcessFiles()) {
             scheduleTimer();
@@ -93,7 +93,7 @@ final class WalCheckpointer {
 
     private void scheduleTimer() {
         if (timer == null) {
-            timer = context.loop().schedule(context.config().checkpointInterval(), () -> {
+            timer = context.loop().schedule(context.config().wal().checkpointInterval(), () -> {
                 timer = null;
                 isDue = true;
                 startIfDue();

@@ -23,9 +23,9 @@ public record SegmentIo(
         return new SegmentIo(
                 environment.disk(),
                 environment.allocator(),
-                new AlignedBufferPool(environment.disk(), config.ioBufferBytes()),
+                new AlignedBufferPool(environment.disk(), config.segmentFiles().ioBufferBytes()),
                 spareFiles,
-                config.indexIntervalBytes(),
+                config.segmentFiles().indexIntervalBytes(),
                 environment.metrics().createCounter("segment_read_bytes_total", "Bytes read from local segment files"));
     }
 

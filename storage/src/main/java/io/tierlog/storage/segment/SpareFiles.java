@@ -87,7 +87,7 @@ public final class SpareFiles {
         }
         long totalBytes = spareBytes.addAndGet(spare.sizeBytes());
         if (!isReusable
-                || totalBytes > config.maxSpareBytes()
+                || totalBytes > config.spareFiles().maxBytes()
                 || totalBytes > disk.getUsableBytes(directory) / FREE_SPACE_DIVISOR) {
             deleteSpare(spare);
             return;
@@ -137,7 +137,7 @@ public final class SpareFiles {
     private @Nullable Spare moveToSpareDirectory(SegmentFile file) {
         try {
             long sizeBytes = disk.getFileSize(file.getPath());
-            if (sizeBytes < config.minSpareFileBytes()) {
+            if (sizeBytes < config.spareFiles().minFileBytes()) {
                 return null;
             }
             Path path = directory.resolve(environment.generateId() + ".spare");
@@ -171,7 +171,7 @@ public final class SpareFiles {
     }
 
     private void runAfterExpiration(Runnable task) {
-        timerLoop.execute(() -> timerLoop.schedule(config.spareExpiration(), task));
+        timerLoop.execute(() -> timerLoop.schedule(config.spareFiles().expiration(), task));
     }
 
     private void deleteSpare(Spare spare) {

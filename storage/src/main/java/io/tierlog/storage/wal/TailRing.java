@@ -19,7 +19,7 @@ public final class TailRing {
     private final ByteBuf buffer;
 
     public TailRing(Disk disk, StorageConfig config) {
-        capacityBytes = config.tailCacheBytes();
+        capacityBytes = config.wal().tailCacheBytes();
         memory = disk.allocateAlignedBuffer(capacityBytes + config.getMaxAppendBytes() + Disk.BLOCK_SIZE);
         buffer = Unpooled.wrappedBuffer(memory);
     }

@@ -33,7 +33,7 @@ final class ChunkLoader {
         this.cache = new ChunkCache(
                 context.environment().clock(),
                 context.environment().metrics(),
-                context.config().chunkCacheBytes());
+                context.config().coldReads().chunkCacheBytes());
     }
 
     /** Starts to download the missing chunks that begin at the uncompressed positions {@code [position, endPosition)}. */
@@ -46,7 +46,8 @@ final class ChunkLoader {
             long sizeBytes = 0;
             for (; index < endIndex && isMissing(createKey(footer, index)); index++) {
                 sizeBytes += chunks.get(index).block().sizeBytes();
-                if (index > firstIndex && sizeBytes > context.config().maxRangeBytes()) {
+                if (index > firstIndex
+                        && sizeBytes > context.config().coldReads().maxRangeBytes()) {
                     break;
                 }
             }

@@ -56,10 +56,11 @@ final class ColdExecutor {
         Threads threads = context.environment().threads();
         int threadCount = Math.clamp(threads.getProcessorCount(), 2, 8);
         this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
-        long capacityBytes = (long) threadCount * context.config().maxRangeBytes();
+        long capacityBytes = (long) threadCount * context.config().coldReads().maxRangeBytes();
         this.budget = new FairBudget(capacityBytes, capacityBytes);
         this.cachedDeliveryBudget = new FairBudget(
-                context.config().maxRangeBytes(), context.config().maxRangeBytes());
+                context.config().coldReads().maxRangeBytes(),
+                context.config().coldReads().maxRangeBytes());
         this.deliveredUntilNanos = context.getMonotonicNanos();
         this.deliveryRate = new DecayingRate(0, deliveredUntilNanos);
         this.nextProbeNanos = deliveredUntilNanos;
@@ -99,7 +100,7 @@ final class ColdExecutor {
     }
 
     private long computeWeight(long sizeBytes) {
-        int maxRangeBytes = context.config().maxRangeBytes();
+        int maxRangeBytes = context.config().coldReads().maxRangeBytes();
         return Math.clamp(sizeBytes, maxRangeBytes / 8 + 1, maxRangeBytes);
     }
 

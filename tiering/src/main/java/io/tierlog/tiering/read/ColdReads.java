@@ -40,7 +40,8 @@ public final class ColdReads {
         this.loop = loop;
         this.executor = new ColdExecutor(context, loop, areUploadsUrgent);
         this.downloader = new Downloader(context, loop, executor);
-        this.catalog = new RemoteCatalog(downloader, context.config().indexCacheBytes());
+        this.catalog =
+                new RemoteCatalog(downloader, context.config().coldReads().indexCacheBytes());
         this.loader = new ChunkLoader(context, loop, downloader);
         this.reader = new RemoteReader(context, loop, executor, catalog, loader);
         this.localReadBytes = context.environment()
@@ -98,7 +99,8 @@ public final class ColdReads {
     /** Runs a blocking read of a local segment that delivers nothing to a client. */
     public <T> CompletableFuture<T> runLocalTask(String clientKey, Callable<T> task) {
         return Futures.startOn(
-                loop, () -> executor.runTask(clientKey, context.config().maxRangeBytes(), task));
+                loop,
+                () -> executor.runTask(clientKey, context.config().coldReads().maxRangeBytes(), task));
     }
 
     <T> CompletableFuture<T> searchRemoteChain(

@@ -39,7 +39,7 @@ final class Downloader {
         this.context = context;
         this.loop = loop;
         this.executor = executor;
-        long memoryBytes = context.config().downloadMemoryBytes();
+        long memoryBytes = context.config().coldReads().downloadMemoryBytes();
         this.budget = new FairBudget(memoryBytes, memoryBytes / 4 * 3);
         this.buffers = new BufferPool(context.environment().allocator(), memoryBytes);
         this.smallRequestHedger = new RequestHedger(context, loop);
@@ -85,9 +85,10 @@ final class Downloader {
     private <T> CompletableFuture<T> download(Request request, ResponseDecoder<T> decoder) {
         long weight = Math.max(
                 BufferPool.computeCapacityBytes(request.length()),
-                context.config().downloadMemoryBytes() / MAX_REQUEST_COUNT);
-        RequestHedger hedger =
-                request.length() <= context.config().maxRangeBytes() / 4 ? smallRequestHedger : largeRequestHedger;
+                context.config().coldReads().downloadMemoryBytes() / MAX_REQUEST_COUNT);
+        RequestHedger hedger = request.length() <= context.config().coldReads().maxRangeBytes() / 4
+                ? smallRequestHedger
+                : largeRequestHedger;
         return budget.runWithPermit(
                 loop,
                 request.clientKey(),

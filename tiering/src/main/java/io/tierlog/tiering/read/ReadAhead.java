@@ -90,18 +90,21 @@ final class ReadAhead {
             long previousPosition = findChunkPosition(footer, previous.key().nextOffset());
             readBytes = Math.max(sizeBytes, previous.readBytes() + position - previousPosition);
             requestedBytes = Math.max(0, previous.requestedBytes() - (position - previousPosition));
-            desiredWindowBytes = Math.min(Math.min(readBytes / 2, config.maxReadAheadBytes()), (long)
-                    (rate.bytesPerSecond() * WINDOW_SECONDS));
+            desiredWindowBytes =
+                    Math.min(Math.min(readBytes / 2, config.coldReads().maxReadAheadBytes()), (long)
+                            (rate.bytesPerSecond() * WINDOW_SECONDS));
         }
         expireStreams(nowNanos);
-        double share = Math.min(1, config.chunkCacheBytes() / 2.0 / (totalDesiredWindowBytes + desiredWindowBytes + 1));
+        double share = Math.min(
+                1, config.coldReads().chunkCacheBytes() / 2.0 / (totalDesiredWindowBytes + desiredWindowBytes + 1));
         long windowBytes = (long) (desiredWindowBytes * share);
         long missingBytes = windowBytes - requestedBytes;
         // Refilling in steps keeps the GETs large.
-        if (missingBytes >= Math.max(config.chunkBytes(), Math.min(config.maxRangeBytes(), windowBytes / 2))) {
-            long stepBytes = missingBytes < config.maxRangeBytes()
+        if (missingBytes
+                >= Math.max(config.chunkBytes(), Math.min(config.coldReads().maxRangeBytes(), windowBytes / 2))) {
+            long stepBytes = missingBytes < config.coldReads().maxRangeBytes()
                     ? missingBytes
-                    : missingBytes - missingBytes % config.maxRangeBytes();
+                    : missingBytes - missingBytes % config.coldReads().maxRangeBytes();
             requestedBytes += requestRange(read, footer.identity().startOffset(), position + requestedBytes, stepBytes);
         }
         StreamKey key = new StreamKey(read.chain().partitionId(), endOffset);

@@ -40,7 +40,7 @@ final class RemoteReader {
         this.catalog = catalog;
         this.loader = loader;
         this.readAhead = new ReadAhead(context, catalog, loader);
-        long cacheBytes = context.config().chunkCacheBytes();
+        long cacheBytes = context.config().coldReads().chunkCacheBytes();
         this.budget = new FairBudget(cacheBytes / 4, cacheBytes / 8);
         Metrics metrics = context.environment().metrics();
         this.deliveredBytes =

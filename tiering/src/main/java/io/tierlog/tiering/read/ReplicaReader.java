@@ -46,7 +46,7 @@ public final class ReplicaReader {
     /** See {@link TieredLog#readBatches}. */
     public CompletableFuture<ByteBuf> readBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
-        int boundedMaxBytes = Math.min(maxBytes, context.config().maxRangeBytes());
+        int boundedMaxBytes = Math.min(maxBytes, context.config().coldReads().maxRangeBytes());
         return retryRead(
                 isAbandoned -> attemptRead(offset, limitOffset, boundedMaxBytes, remoteOnly, clientKey, isAbandoned),
                 ByteBuf::release);

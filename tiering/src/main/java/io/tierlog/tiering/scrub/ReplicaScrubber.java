@@ -121,8 +121,8 @@ public final class ReplicaScrubber {
             return null;
         }
         OffsetRange offsets = new OffsetRange(segment.getStartOffset(), segment.getEndOffset());
-        int readBytes =
-                (int) Math.min(segment.getSizeBytes(), scrubber.context.config().maxRangeBytes());
+        int readBytes = (int) Math.min(
+                segment.getSizeBytes(), scrubber.context.config().coldReads().maxRangeBytes());
         nextLocalOffset = offsets.endOffset();
         return log.openSegment(segment, offsets.endOffset())
                 .thenCompose(reader -> readLocalBatches(reader, offsets, readBytes))

@@ -51,18 +51,25 @@ final class PageSealer {
         TieringConfig config = resources.context.config();
         RemoteLog remoteLog = replica.getRemoteLog();
         int recentCount = remoteLog.segments().size();
-        if (currentUpload != null || waitingForRestart || recentCount < 3 * config.recentEntryCount()) {
+        if (currentUpload != null
+                || waitingForRestart
+                || recentCount < 3 * config.uploads().recentEntryCount()) {
             return;
         }
         List<RemoteSegment> sealedEntries = List.copyOf(remoteLog
                 .segments()
-                .subList(0, Math.min(recentCount - config.recentEntryCount(), config.pageEntryCount())));
+                .subList(
+                        0,
+                        Math.min(
+                                recentCount - config.uploads().recentEntryCount(),
+                                config.uploads().pageEntryCount())));
         PageReference lastPage =
                 remoteLog.pages().isEmpty() ? null : remoteLog.pages().getLast();
         // A last page that cannot be read must not stop the sealing, because the controller limits the recent entries.
         boolean replacesLastPage = lastPage != null
                 && failureCount < MAX_REWRITE_FAILURES
-                && lastPage.segmentCount() + sealedEntries.size() <= config.pageEntryCount();
+                && lastPage.segmentCount() + sealedEntries.size()
+                        <= config.uploads().pageEntryCount();
         sealPage(sealedEntries, replacesLastPage ? lastPage : null);
     }
 

@@ -75,7 +75,7 @@ final class SegmentTransfer {
                 descriptor.startOffset());
         this.encoder = new SegmentEncoder(context.codec(), context.config().chunkBytes(), identity, source);
         this.partBytes = (int) Math.min(
-                context.config().partBytes(),
+                context.config().uploads().partBytes(),
                 SegmentEncoder.computeMaxObjectBytes(batchBytes, source.producerSnapshot().length));
     }
 

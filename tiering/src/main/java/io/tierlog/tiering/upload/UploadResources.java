@@ -36,10 +36,10 @@ public final class UploadResources {
     public UploadResources(TieringContext context, BooleanSupplier areUploadsUrgent) {
         this.context = context;
         this.areUploadsUrgent = areUploadsUrgent;
-        long memoryBytes = context.config().uploadMemoryBytes();
+        long memoryBytes = context.config().uploads().memoryBytes();
         this.memory = new FairBudget(memoryBytes, memoryBytes / 2);
         this.buffers = new BufferPool(context.environment().allocator(), memoryBytes);
-        this.repairInputs = new RepairInputs.Cache(context.config().indexCacheBytes() / 2);
+        this.repairInputs = new RepairInputs.Cache(context.config().coldReads().indexCacheBytes() / 2);
         Threads threads = context.environment().threads();
         int threadCount = Math.clamp(threads.getProcessorCount() / 2, 2, 8);
         this.normalWorker = threads.createWorker("upload", threadCount, Threads.Priority.BACKGROUND);
@@ -59,7 +59,7 @@ public final class UploadResources {
     }
 
     int computeSlotCount(long segmentBytes) {
-        return Math.clamp(segmentBytes / context.config().partBytes(), 1, MAX_SEGMENT_SLOT_COUNT);
+        return Math.clamp(segmentBytes / context.config().uploads().partBytes(), 1, MAX_SEGMENT_SLOT_COUNT);
     }
 
     Worker selectWorker() {

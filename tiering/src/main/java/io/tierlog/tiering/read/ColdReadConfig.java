@@ -1,0 +1,26 @@
+package io.tierlog.tiering.read;
+
+import static io.tierlog.common.config.ConfigChecks.checkMinimum;
+
+/**
+ * The sizes of one broker's cold reads.
+ *
+ * @param maxRangeBytes the most uncompressed bytes that one GET covers, unless a single chunk is larger
+ * @param downloadMemoryBytes the GET responses that may be in flight
+ * @param chunkCacheBytes the off-heap cache of downloaded chunks
+ * @param indexCacheBytes the size of each of the on-heap caches of footers and of manifest pages
+ * @param maxReadAheadBytes the read-ahead limit of one sequential reader
+ */
+public record ColdReadConfig(
+        int maxRangeBytes,
+        long downloadMemoryBytes,
+        long chunkCacheBytes,
+        long indexCacheBytes,
+        long maxReadAheadBytes) {
+    public ColdReadConfig {
+        checkMinimum("downloadMemoryBytes", downloadMemoryBytes, maxRangeBytes);
+        checkMinimum("chunkCacheBytes", chunkCacheBytes, maxRangeBytes);
+        checkMinimum("indexCacheBytes", indexCacheBytes, 1);
+        checkMinimum("maxReadAheadBytes", maxReadAheadBytes, 0);
+    }
+}
