@@ -13,6 +13,7 @@
     <module>object-store</module>
     <module>simulated-io</module>
     <module>metadata</module>
+    <module>object-format</module>
     <module>storage</module>
     <module>replication</module>
     <module>tiering</module>
@@ -131,6 +132,11 @@
       <dependency>
         <groupId>io.tierlog</groupId>
         <artifactId>tierlog-metadata</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tierlog</groupId>
+        <artifactId>tierlog-object-format</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -15,7 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tierlog</groupId>
-      <artifactId>tierlog-tiering</artifactId>
+      <artifactId>tierlog-object-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-object-format</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

@@ -15,7 +15,7 @@
     </dependency>
     <dependency>
       <groupId>io.tierlog</groupId>
-      <artifactId>tierlog-metadata</artifactId>
+      <artifactId>tierlog-object-format</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tierlog</groupId>

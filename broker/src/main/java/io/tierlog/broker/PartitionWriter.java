@@ -2,12 +2,12 @@ package io.tierlog.broker;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.replication.PartitionLeader;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.ReplicaLog;
-import io.tierlog.storage.batch.RecordBatches;
 import io.tierlog.tiering.TieredLog;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,9 +2,9 @@ package io.tierlog.broker;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.storage.ReplicaLog;
-import io.tierlog.storage.batch.RecordBatches;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

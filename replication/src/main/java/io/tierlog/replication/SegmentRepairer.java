@@ -2,6 +2,7 @@ package io.tierlog.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.Timer;
@@ -9,7 +10,6 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.SegmentRepair;
-import io.tierlog.storage.batch.RecordBatches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
-import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.common.format.RecordBatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
-import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

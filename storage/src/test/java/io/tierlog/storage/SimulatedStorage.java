@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
-import io.tierlog.storage.batch.RecordBatches;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

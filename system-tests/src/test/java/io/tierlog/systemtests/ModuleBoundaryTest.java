@@ -18,6 +18,7 @@ class ModuleBoundaryTest {
             "common",
             "objectstore",
             "metadata",
+            "objectformat",
             "storage",
             "replication",
             "tiering",
@@ -30,6 +31,7 @@ class ModuleBoundaryTest {
 
     private static final String[] PROTOCOL_LOGIC = {
         "io.tierlog.metadata..",
+        "io.tierlog.objectformat..",
         "io.tierlog.storage..",
         "io.tierlog.replication..",
         "io.tierlog.tiering..",
@@ -56,6 +58,21 @@ class ModuleBoundaryTest {
                     .resideInAnyPackage(laterPackages)
                     .check(CLASSES);
         }
+    }
+
+    @Test
+    void controllerUsesNoBrokerModule() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.tierlog.controller..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.tierlog.storage..",
+                        "io.tierlog.replication..",
+                        "io.tierlog.tiering..",
+                        "io.tierlog.coordinator..")
+                .check(CLASSES);
     }
 
     @Test

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.Topic;
 import io.tierlog.storage.ReplicaLog;
-import io.tierlog.storage.batch.RecordBatches;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;

@@ -3,11 +3,11 @@ package io.tierlog.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedObjectStore;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulatedio.StoreCall.Operation;
 import io.tierlog.simulatedio.StoreFault;
-import io.tierlog.tiering.format.ObjectKeys;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import java.time.Duration;
 import java.util.Arrays;

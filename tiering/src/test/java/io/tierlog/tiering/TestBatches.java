@@ -2,7 +2,7 @@ package io.tierlog.tiering;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.common.format.RecordBatches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

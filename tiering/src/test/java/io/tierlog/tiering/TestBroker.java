@@ -2,6 +2,7 @@ package io.tierlog.tiering;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
@@ -12,7 +13,6 @@ import io.tierlog.storage.DiskStorage;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.LocalStorage;
 import io.tierlog.storage.ReplicaLog;
-import io.tierlog.storage.batch.RecordBatches;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -3,12 +3,12 @@ package io.tierlog.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedObjectStore;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulatedio.StoreCall.Operation;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.tiering.format.ObjectKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.tierlog.benchmark.catalog;
 import io.tierlog.localstore.proxy.FaultProxyClient;
 import io.tierlog.localstore.proxy.ProxyStatistics.Traffic;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.tiering.format.ObjectKeys;
+import io.tierlog.objectformat.ObjectKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

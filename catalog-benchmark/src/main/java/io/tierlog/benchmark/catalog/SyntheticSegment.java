@@ -4,22 +4,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.storage.SegmentReader;
-import io.tierlog.storage.TimestampMatch;
-import io.tierlog.storage.batch.RecordBatches;
-import io.tierlog.storage.batch.TimestampSearch;
-import io.tierlog.tiering.format.BlockCodec;
-import io.tierlog.tiering.format.SegmentEncoder;
-import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.objectformat.BlockCodec;
+import io.tierlog.objectformat.SegmentEncoder;
+import io.tierlog.objectformat.SegmentFooter;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.jspecify.annotations.Nullable;
 
 /** A valid segment object whose records follow from their offsets, with one batch per record and 1 ms between them. */
 record SyntheticSegment(RemoteSegment entry, byte[] content) {
@@ -53,11 +48,7 @@ record SyntheticSegment(RemoteSegment entry, byte[] content) {
         return commitTimeMs - (endOffset - 1 - offset);
     }
 
-    private record RecordSource(long endOffset, int epoch, long commitTimeMs) implements SegmentReader {
-        @Override
-        public long getEndOffset() {
-            return endOffset;
-        }
+    private record RecordSource(long endOffset, int epoch, long commitTimeMs) implements SegmentEncoder.BatchReader {
 
         @Override
         public ByteBuf readBatches(long offset, long limitOffset, int maxBytes) {
@@ -67,20 +58,6 @@ record SyntheticSegment(RemoteSegment entry, byte[] content) {
                     .limit(maxCount)
                     .forEach(next -> batches.writeBytes(createBatch(next).buffer()));
             return batches;
-        }
-
-        @Override
-        public @Nullable TimestampMatch findTimestamp(long timestamp, OffsetRange range) throws IOException {
-            return TimestampSearch.findTimestamp(readRange(range), timestamp, range);
-        }
-
-        @Override
-        public @Nullable TimestampMatch findMaxTimestamp(OffsetRange range) throws IOException {
-            return TimestampSearch.findMaxTimestamp(readRange(range), range);
-        }
-
-        private ByteBuf readRange(OffsetRange range) {
-            return readBatches(range.startOffset(), Math.min(endOffset, range.endOffset()), Integer.MAX_VALUE);
         }
 
         private MemoryRecords createBatch(long offset) {

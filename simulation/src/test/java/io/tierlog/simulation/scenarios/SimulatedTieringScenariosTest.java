@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.ReadSession;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.storage.ReplicaLog;
-import io.tierlog.storage.batch.RecordBatches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

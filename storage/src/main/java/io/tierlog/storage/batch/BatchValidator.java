@@ -2,6 +2,7 @@ package io.tierlog.storage.batch;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;

@@ -3,6 +3,7 @@ package io.tierlog.storage.batch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

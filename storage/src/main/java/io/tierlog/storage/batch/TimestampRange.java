@@ -1,6 +1,7 @@
 package io.tierlog.storage.batch;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
 import org.apache.kafka.common.protocol.Errors;
 

@@ -2,6 +2,7 @@ package io.tierlog.storage.batch;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.TimestampMatch;
 import java.io.IOException;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.tierlog.storage.log;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.TailRange;
-import io.tierlog.storage.batch.RecordBatches;
 import io.tierlog.storage.wal.TailRing;
 
 /** The one {@link TailRange} of a shard, which each look-up overwrites. */

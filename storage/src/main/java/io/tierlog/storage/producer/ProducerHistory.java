@@ -3,8 +3,8 @@ package io.tierlog.storage.producer;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.AppendedBatch;
-import io.tierlog.storage.batch.RecordBatches;
 import org.jspecify.annotations.Nullable;
 
 /** The recent batches of one producer in one partition, oldest first, in a primitive array. */

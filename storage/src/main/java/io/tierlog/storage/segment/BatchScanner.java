@@ -2,9 +2,9 @@ package io.tierlog.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
-import io.tierlog.storage.batch.RecordBatches;
 import java.io.IOException;
 
 /** Reads verified runs of batches from a segment file in offset order. Blocking; used by one thread. */

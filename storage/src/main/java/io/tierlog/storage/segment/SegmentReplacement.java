@@ -2,7 +2,7 @@ package io.tierlog.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

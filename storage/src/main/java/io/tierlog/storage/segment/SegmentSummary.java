@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
-import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

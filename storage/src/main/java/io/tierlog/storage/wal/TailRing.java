@@ -2,9 +2,9 @@ package io.tierlog.storage.wal;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Disk;
 import io.tierlog.storage.StorageConfig;
-import io.tierlog.storage.batch.RecordBatches;
 import io.tierlog.storage.segment.ByteRanges;
 import java.nio.ByteBuffer;
 

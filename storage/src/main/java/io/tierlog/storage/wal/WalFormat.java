@@ -1,8 +1,8 @@
 package io.tierlog.storage.wal;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Disk;
-import io.tierlog.storage.batch.RecordBatches;
 import java.util.zip.CRC32C;
 
 /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.storage.TestBatches;
 import java.util.SplittableRandom;

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.TestBatches;
 import io.tierlog.storage.TimestampMatch;
 import java.io.IOException;

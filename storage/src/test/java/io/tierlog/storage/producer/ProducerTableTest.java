@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.TestBatches;
-import io.tierlog.storage.batch.RecordBatches;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tierlog.systemtests.recovery;
 
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.tiering.format.ObjectKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

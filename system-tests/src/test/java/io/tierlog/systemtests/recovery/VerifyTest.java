@@ -3,10 +3,10 @@ package io.tierlog.systemtests.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.tiering.format.ObjectKeys;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;

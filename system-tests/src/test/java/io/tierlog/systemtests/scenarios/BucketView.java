@@ -4,8 +4,8 @@ import static io.tierlog.systemtests.harness.Conditions.waitUntil;
 
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.tiering.format.ObjectKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.tiering.format.ObjectKeys;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;

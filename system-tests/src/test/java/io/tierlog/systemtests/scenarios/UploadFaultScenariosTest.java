@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
-import io.tierlog.tiering.format.ObjectKeys;
+import io.tierlog.objectformat.ObjectKeys;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;

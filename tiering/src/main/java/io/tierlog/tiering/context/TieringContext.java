@@ -3,9 +3,9 @@ package io.tierlog.tiering.context;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.TieringConfig;
-import io.tierlog.tiering.format.BlockCodec;
 import io.tierlog.tiering.health.StoreHealth;
 import java.time.Duration;
 

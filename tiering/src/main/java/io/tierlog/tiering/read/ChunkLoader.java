@@ -2,10 +2,10 @@ package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.objectformat.Chunk;
+import io.tierlog.objectformat.SegmentFooter;
+import io.tierlog.objectformat.SortedLists;
 import io.tierlog.tiering.context.TieringContext;
-import io.tierlog.tiering.format.Chunk;
-import io.tierlog.tiering.format.SegmentFooter;
-import io.tierlog.tiering.format.SortedLists;
 import io.tierlog.tiering.read.ChunkCache.ChunkKey;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package io.tierlog.tiering.read;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.objectformat.Chunk;
+import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.context.TieringContext;
-import io.tierlog.tiering.format.Chunk;
-import io.tierlog.tiering.format.SegmentFooter;
 import io.tierlog.tiering.limit.DecayingRate;
 import java.time.Duration;
 import java.util.Comparator;

@@ -2,13 +2,13 @@ package io.tierlog.tiering.scrub;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.SegmentReader;
-import io.tierlog.storage.batch.RecordBatches;
 import io.tierlog.tiering.context.ReplicaContext;
-import io.tierlog.tiering.format.ObjectKeys;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,12 +1,12 @@
 package io.tierlog.tiering.upload;
 
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.objectformat.BlockCodec;
+import io.tierlog.objectformat.ObjectReader;
+import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.context.ReplicaContext;
-import io.tierlog.tiering.format.BlockCodec;
-import io.tierlog.tiering.format.ObjectReader;
-import io.tierlog.tiering.format.SegmentFooter;
 import io.tierlog.tiering.health.StoreHealth;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.tierlog.tiering.upload;
 
-import io.tierlog.tiering.format.SegmentFooter;
+import io.tierlog.objectformat.SegmentFooter;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.UUID;

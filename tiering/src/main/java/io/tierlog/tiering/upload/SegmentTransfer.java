@@ -7,6 +7,8 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.objectformat.SegmentEncoder;
+import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.UploadedPart;
@@ -15,8 +17,6 @@ import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
 import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.context.TieringContext;
-import io.tierlog.tiering.format.SegmentEncoder;
-import io.tierlog.tiering.format.SegmentFooter;
 import io.tierlog.tiering.limit.BufferPool;
 import io.tierlog.tiering.limit.FairBudget;
 import java.io.IOException;
@@ -102,8 +102,8 @@ final class SegmentTransfer {
                         repairInputs == null
                                 ? log.readProducerSnapshot(endOffset)
                                 : CompletableFuture.completedFuture(repairInputs.producerSnapshot()),
-                        (reader, snapshot) ->
-                                new SegmentEncoder.Source(reader, endOffset, dataEpoch, checksum, snapshot));
+                        (reader, snapshot) -> new SegmentEncoder.Source(
+                                reader::readBatches, endOffset, dataEpoch, checksum, snapshot));
         return Futures.completeOn(replica.getEventLoop(), source).thenCompose(openedSource -> {
             SegmentTransfer transfer =
                     new SegmentTransfer(resources, replica, upload, batchBytes, openedSource, repairInputs);

@@ -1,4 +1,4 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 /**
  * One checksummed unit of a segment object: a chunk of batches, or the producer snapshot.

@@ -1,4 +1,4 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +15,6 @@ import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.tiering.TestBatches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +27,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,13 +41,20 @@ class ObjectFormatTest {
 
     private List<ByteBuf> createBatches(int batchCount, int maxValueBytes, IntPredicate isCompressible) {
         return IntStream.range(0, batchCount)
-                .mapToObj(index -> TestBatches.createBatch(
-                        random,
-                        Compression.NONE,
-                        maxValueBytes / 2 + random.nextInt(maxValueBytes / 2),
-                        isCompressible.test(index),
-                        index))
+                .mapToObj(index -> createBatch(
+                        maxValueBytes / 2 + random.nextInt(maxValueBytes / 2), isCompressible.test(index), index))
                 .toList();
+    }
+
+    private ByteBuf createBatch(int valueBytes, boolean compressible, long timestamp) {
+        byte[] value = new byte[valueBytes];
+        if (compressible) {
+            Arrays.fill(value, (byte) random.nextInt());
+        } else {
+            random.nextBytes(value);
+        }
+        return Unpooled.copiedBuffer(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, value))
+                .buffer());
     }
 
     @ParameterizedTest

@@ -1,4 +1,4 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 /**
  * The index entry of the whole batches {@code [startOffset, endOffset)} of a segment object.

@@ -1,4 +1,4 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;

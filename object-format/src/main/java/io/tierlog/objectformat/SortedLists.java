@@ -1,4 +1,4 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 import java.util.List;
 import java.util.function.ToLongFunction;

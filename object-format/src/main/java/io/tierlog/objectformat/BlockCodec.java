@@ -1,10 +1,10 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.format.ZstdCodec;
-import io.tierlog.storage.batch.RecordBatches;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses, decompresses and verifies the blocks of segment objects. Thread-safe. */

@@ -1,16 +1,12 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.storage.SegmentReader;
-import io.tierlog.storage.TimestampMatch;
-import io.tierlog.storage.batch.RecordBatches;
-import io.tierlog.tiering.TestBatches;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -32,7 +28,11 @@ record TestObjects(String key, ByteBuf batches, ByteBuf content, SegmentFooter f
         }
         long checksum = RecordBatches.updateChecksum(RecordBatches.INITIAL_CHECKSUM, batches);
         SegmentEncoder.Source source = new SegmentEncoder.Source(
-                new MemoryReader(batches, offset), offset, DATA_EPOCH, checksum, new byte[300]);
+                (startOffset, _, maxBytes) -> readBatches(batches, startOffset, maxBytes),
+                offset,
+                DATA_EPOCH,
+                checksum,
+                new byte[300]);
         ByteBuf content = allocator.buffer();
         try (SegmentEncoder encoder = new SegmentEncoder(new BlockCodec(allocator), chunkBytes, IDENTITY, source)) {
             while (!encoder.isComplete()) {
@@ -62,34 +62,17 @@ record TestObjects(String key, ByteBuf batches, ByteBuf content, SegmentFooter f
         return result;
     }
 
-    private record MemoryReader(ByteBuf batches, long endOffset) implements SegmentReader {
-        @Override
-        public long getEndOffset() {
-            return endOffset;
-        }
-
-        @Override
-        public ByteBuf readBatches(long offset, long limitOffset, int maxBytes) {
-            ByteBuf result = batches.alloc().buffer();
-            for (ByteBuf batch : TestBatches.splitBatches(batches)) {
-                if (RecordBatches.getEndOffset(batch, 0) > offset) {
-                    if (result.isReadable() && result.readableBytes() + batch.readableBytes() > maxBytes) {
-                        break;
-                    }
-                    result.writeBytes(batch);
+    private static ByteBuf readBatches(ByteBuf batches, long offset, int maxBytes) {
+        ByteBuf result = batches.alloc().buffer();
+        for (int index = 0; index < batches.writerIndex(); index += RecordBatches.getSizeBytes(batches, index)) {
+            int sizeBytes = RecordBatches.getSizeBytes(batches, index);
+            if (RecordBatches.getEndOffset(batches, index) > offset) {
+                if (result.isReadable() && result.readableBytes() + sizeBytes > maxBytes) {
+                    break;
                 }
+                result.writeBytes(batches, index, sizeBytes);
             }
-            return result;
         }
-
-        @Override
-        public TimestampMatch findTimestamp(long timestamp, OffsetRange range) {
-            throw new AssertionError("The encoder does not search");
-        }
-
-        @Override
-        public TimestampMatch findMaxTimestamp(OffsetRange range) {
-            throw new AssertionError("The encoder does not search");
-        }
+        return result;
     }
 }

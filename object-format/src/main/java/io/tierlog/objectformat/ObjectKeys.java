@@ -1,4 +1,4 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.OpenUpload;

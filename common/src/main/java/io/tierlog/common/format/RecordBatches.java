@@ -1,7 +1,6 @@
-package io.tierlog.storage.batch;
+package io.tierlog.common.format;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.common.format.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -28,13 +27,13 @@ public final class RecordBatches {
     public static final long NO_PRODUCER_ID = -1;
     public static final long NO_TIMESTAMP = -1;
 
-    static final byte MAGIC = 2;
-    static final int MAGIC_INDEX = 16;
-    static final int CRC_INDEX = 17;
-    static final int ATTRIBUTES_INDEX = 21;
-    static final int MAX_TIMESTAMP_INDEX = 35;
-    static final int CODEC_MASK = 0x07;
-    static final int LOG_APPEND_TIME_FLAG = 0x08;
+    public static final byte MAGIC = 2;
+    public static final int MAGIC_INDEX = 16;
+    public static final int CRC_INDEX = 17;
+    public static final int ATTRIBUTES_INDEX = 21;
+    public static final int MAX_TIMESTAMP_INDEX = 35;
+    public static final int CODEC_MASK = 0x07;
+    public static final int LOG_APPEND_TIME_FLAG = 0x08;
 
     private static final int LENGTH_INDEX = 8;
     private static final int LEADER_EPOCH_INDEX = 12;

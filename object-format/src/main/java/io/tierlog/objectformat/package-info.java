@@ -1,4 +1,4 @@
 @NullMarked
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,9 +1,8 @@
-package io.tierlog.tiering.format;
+package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierlog.storage.SegmentReader;
-import io.tierlog.storage.batch.RecordBatches;
+import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +17,17 @@ public final class SegmentEncoder implements AutoCloseable {
     private static final int CHUNKS_PER_READ = 4;
     private static final int MAX_SKIPPED_CHUNKS = 32;
 
+    /** Blocking reads of a segment's verified batches. */
+    public interface BatchReader {
+        /**
+         * Returns whole batches, from the one that contains {@code offset} on: at least one, none at or above {@code limitOffset},
+         * and otherwise at most {@code maxBytes}. The caller releases them.
+         */
+        ByteBuf readBatches(long offset, long limitOffset, int maxBytes) throws IOException;
+    }
+
     /** The closed segment to encode, as its log describes it. */
-    public record Source(SegmentReader reader, long endOffset, int dataEpoch, long checksum, byte[] producerSnapshot) {}
+    public record Source(BatchReader reader, long endOffset, int dataEpoch, long checksum, byte[] producerSnapshot) {}
 
     private final BlockCodec codec;
     private final int chunkBytes;

@@ -1,13 +1,8 @@
-package io.tierlog.tiering.verify;
+package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.storage.batch.RecordBatches;
-import io.tierlog.tiering.format.BlockCodec;
-import io.tierlog.tiering.format.Chunk;
-import io.tierlog.tiering.format.ObjectReader;
-import io.tierlog.tiering.format.SegmentFooter;
-import io.tierlog.tiering.format.SortedLists;
+import io.tierlog.common.format.RecordBatches;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
