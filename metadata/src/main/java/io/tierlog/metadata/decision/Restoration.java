@@ -88,12 +88,10 @@ public final class Restoration {
     private static Partition restorePartition(Partition partition, int generation) {
         PartitionState state = partition.state();
         RemoteLog log = partition.remoteLog();
-        // Each committed record is on minIsrSize replicas, so it is on at least one of any reportCount of them.
-        List<Integer> eligibleReplicas = state.replicas();
-        int reportCount = Math.clamp(
-                eligibleReplicas.size() - state.minIsrSize() + 1L,
-                Math.min(2, eligibleReplicas.size()),
-                eligibleReplicas.size());
+        int replicaCount = state.replicas().size();
+        // Any reportCount replicas include one of the copies of each committed record.
+        int reportCount = Math.max(replicaCount - countGuaranteedCopies(state) + 1, Math.min(2, replicaCount));
+        List<Integer> eligibleReplicas = reportCount > replicaCount ? List.of() : state.replicas();
         // The leader may have withdrawn fullyUploaded and accepted writes after the snapshot.
         boolean fullyUploaded = false;
         return new Partition(
@@ -120,6 +118,20 @@ public final class Restoration {
                         log.epochs(),
                         log.gaps(),
                         List.of()));
+    }
+
+    /**
+     * Returns the least number of replicas that hold a committed record that is not uploaded. A record is committed on
+     * {@code minIsrSize} replicas, but those that were erased or damaged before the snapshot may not have copied it again.
+     */
+    private static int countGuaranteedCopies(PartitionState state) {
+        if (state.fullyUploaded()) {
+            return state.minIsrSize();
+        }
+        int completeReplicaCount = state.restoreReportCount() == 0
+                ? state.isr().size() + state.eligibleReplicas().size()
+                : state.eligibleReplicas().size() - state.restoreReportCount() + 1;
+        return Math.clamp(completeReplicaCount, 0, state.minIsrSize());
     }
 
     /** Only committed records are uploaded, so any copy of a segment is right. The latest is least likely to be aborted. */
