@@ -61,14 +61,16 @@ class RandomFaultHistoryTest {
                 RECORDS_PER_SECOND,
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
                 seed);
+        RandomFaults faults = new RandomFaults(cluster, new TopicPartition(NAME_PREFIX + "-evicted", 0), seed);
         try (HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
-            new RandomFaults(cluster, new TopicPartition(NAME_PREFIX + "-evicted", 0), seed)
-                    .injectFaults(Integer.getInteger("history.rounds", 1));
+            faults.injectFaults(Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
             recorder.finishRecording();
         }
 
-        CheckReport report = HistoryChecker.checkHistory(file, HistoryChecker.DEFAULT_MAX_STALL);
+        // A slow start prolongs the injected outage, during which no client can succeed.
+        CheckReport report = HistoryChecker.checkHistory(
+                file, HistoryChecker.DEFAULT_MAX_STALL.plus(faults.getExcessStartDuration()));
         System.out.println(report.formatText());
         assertThat(report.getViolationKinds()).as(report.formatText()).isEmpty();
         for (String counter : List.of(

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class RandomFaults {
     private static final Logger LOGGER = LoggerFactory.getLogger(RandomFaults.class);
 
+    /** An upper bound for starting nodes on a machine with idle cores. On two busy cores a start takes up to 40 s. */
+    private static final Duration EXPECTED_START_DURATION = Duration.ofSeconds(5);
+
     private enum FaultKind {
         KILL_BROKER,
         KILL_LEADER_AHEAD_OF_FOLLOWERS,
@@ -43,6 +46,7 @@ final class RandomFaults {
     private final TestCluster cluster;
     private final TopicPartition busiestPartition;
     private final Random random;
+    private Duration excessStartDuration = Duration.ZERO;
 
     RandomFaults(TestCluster cluster, TopicPartition busiestPartition, long seed) {
         this.busiestPartition = busiestPartition;
@@ -61,6 +65,11 @@ final class RandomFaults {
             }
         }
         waitForRecovery();
+    }
+
+    /** Returns the total time by which starts of nodes have exceeded {@link #EXPECTED_START_DURATION}. */
+    Duration getExcessStartDuration() {
+        return excessStartDuration;
     }
 
     private void injectFault(FaultKind kind, List<NodeName> brokers, List<NodeName> controllers) throws Exception {
@@ -83,7 +92,7 @@ final class RandomFaults {
                 Thread.sleep(300);
                 cluster.killNodes(leader);
                 cluster.resumeNodes(followers);
-                cluster.startNodes(leader);
+                startNodes(leader);
             }
             case KILL_TWO_BROKERS -> killAndRestart(broker, brokers.get(1));
             case KILL_BROKER_AND_CONTROLLER -> killAndRestart(broker, controller);
@@ -92,7 +101,7 @@ final class RandomFaults {
                         Stream.concat(brokers.stream(), controllers.stream()).toArray(NodeName[]::new));
             case STOP_BROKER -> {
                 cluster.stopNodes(broker);
-                cluster.startNodes(broker);
+                startNodes(broker);
             }
             case PAUSE_BROKER -> pauseAndResume(broker);
             case PAUSE_CONTROLLER -> pauseAndResume(controller);
@@ -126,7 +135,16 @@ final class RandomFaults {
     private void killAndRestart(NodeName... nodes) throws Exception {
         cluster.killNodes(nodes);
         Thread.sleep(random.nextLong(1500));
+        startNodes(nodes);
+    }
+
+    private void startNodes(NodeName... nodes) throws Exception {
+        long startNanos = System.nanoTime();
         cluster.startNodes(nodes);
+        Duration excess = Duration.ofNanos(System.nanoTime() - startNanos).minus(EXPECTED_START_DURATION);
+        if (excess.isPositive()) {
+            excessStartDuration = excessStartDuration.plus(excess);
+        }
     }
 
     private void pauseAndResume(NodeName... nodes) throws Exception {
@@ -139,7 +157,7 @@ final class RandomFaults {
     private void eraseAndRestart(NodeName node) throws Exception {
         waitForRecovery();
         cluster.eraseNodes(node);
-        cluster.startNodes(node);
+        startNodes(node);
         waitForRecovery();
     }
 
@@ -153,12 +171,12 @@ final class RandomFaults {
                 Files.copy(path, copy.resolve(dataDirectory.relativize(path)));
             }
         }
-        cluster.startNodes(broker);
+        startNodes(broker);
         waitForRecovery();
         sleepDuringFault();
         cluster.eraseNodes(broker);
         Files.move(copy, dataDirectory);
-        cluster.startNodes(broker);
+        startNodes(broker);
         waitForRecovery();
     }
 
