@@ -21,6 +21,7 @@ import io.tierlog.cli.recovery.RestoreCommand;
 import io.tierlog.cli.recovery.VerifyCommand;
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.FailureMessages;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -36,8 +37,10 @@ import picocli.CommandLine.ScopeType;
         description =
                 "A partitioned, replicated log that speaks the Kafka protocol and tiers to an S3-compatible store.",
         footer = "%nExit codes: 0 for success, 1 for a failure, 2 for wrong usage.",
-        versionProvider = TierlogCommand.ManifestVersion.class,
-        subcommands = {
+        versionProvider = TierlogCommand.ManifestVersion.class)
+public final class TierlogCommand {
+    private static final int USAGE_WIDTH = 110;
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             FormatCommand.class,
@@ -56,10 +59,7 @@ import picocli.CommandLine.ScopeType;
             ProduceCommand.class,
             ConsumeCommand.class,
             ControllerCommand.class,
-            StoreCommand.class
-        })
-public final class TierlogCommand {
-    private static final int USAGE_WIDTH = 110;
+            StoreCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -76,12 +76,18 @@ public final class TierlogCommand {
             // The stock client logs every retry. A command reports the final error itself.
             LoggingConfigurator.disableLogger("org.apache.kafka");
         }
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
-        return new CommandLine(new TierlogCommand())
-                .setExpandAtFiles(false)
+    /** Returns the parser for {@code arguments}. If they name a subcommand, it omits the others, which take 0.2 s to inspect. */
+    static CommandLine createCommandLine(String... arguments) {
+        CommandLine root = new CommandLine(new TierlogCommand());
+        SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .findFirst()
+                .ifPresentOrElse(root::addSubcommand, () -> SUBCOMMANDS.forEach(root::addSubcommand));
+        return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(USAGE_WIDTH)
                 .setParameterExceptionHandler((failure, _) -> reportWrongUsage(failure))

@@ -113,7 +113,7 @@ class TierlogCommandTest {
                 .map(argument ->
                         argument.equals("DIR") ? directory.resolve("cluster").toString() : argument)
                 .toArray(String[]::new);
-        return TierlogCommand.createCommandLine()
+        return TierlogCommand.createCommandLine(arguments)
                 .setOut(new PrintWriter(stdout, true))
                 .setErr(new PrintWriter(stderr, true))
                 .execute(arguments);

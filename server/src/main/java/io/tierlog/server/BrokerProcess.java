@@ -78,6 +78,8 @@ public final class BrokerProcess implements AutoCloseable {
 
     private void startComponents(NodeConfig config) throws IOException, InterruptedException {
         resources.push(DirectoryLock.acquire(config.dataDirectory()));
+        // Recovery mostly waits for the disk.
+        Thread.ofPlatform().name("codec-preloader").daemon().start(CodecPreloader::preloadCodecs);
         SystemEnvironment system = SystemEnvironment.createForNode(config);
         NodeEnvironment environment = system.getEnvironment();
         ObjectStore store = S3ObjectStore.create(config, environment.metrics());

@@ -3,14 +3,12 @@ package io.tierlog.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.common.config.NodeConfig;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import picocli.CommandLine;
 
 /** The JVM options of every long-running process, for {@code bin/tierlog} and for the local cluster launcher. */
 public final class JvmOptions {
@@ -48,7 +46,8 @@ public final class JvmOptions {
         JvmOptions options = new JvmOptions(System.getenv());
         try {
             System.out.println(String.join(
-                    " ", isBrokerCommand(arguments) ? options.getBrokerOptions(1) : options.getDefaultOptions()));
+                    " ",
+                    options.isBrokerCommand(arguments) ? options.getBrokerOptions(1) : options.getDefaultOptions()));
         } catch (CommandException failure) {
             System.err.println("tierlog: " + failure.getMessage());
             System.exit(1);
@@ -96,15 +95,17 @@ public final class JvmOptions {
         return options;
     }
 
-    private static boolean isBrokerCommand(String[] arguments) {
+    /** Reads the arguments without the command line parser and the logger, which would delay each start by 0.3 s. */
+    boolean isBrokerCommand(String... arguments) {
         if (!arguments[0].equals("server")) {
             return false;
         }
         try {
-            ServerCommand command = CommandLine.populateCommand(
-                    new ServerCommand(), Arrays.copyOfRange(arguments, 1, arguments.length));
-            return command.configOption.loadConfig().role() == NodeConfig.Role.BROKER;
-        } catch (IOException | RuntimeException _) {
+            Path configFile = arguments.length == 1
+                    ? null
+                    : Path.of(arguments[arguments.length - 1].replaceFirst("^--config=", ""));
+            return NodeConfig.load(configFile, environment).role() == NodeConfig.Role.BROKER;
+        } catch (RuntimeException _) {
             // The command itself reports the wrong usage or the invalid configuration.
             return false;
         }
