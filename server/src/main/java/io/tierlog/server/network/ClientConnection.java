@@ -7,18 +7,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.handler.ssl.NotSslRecordException;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tierlog.common.security.TlsIdentitySource;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +32,12 @@ public final class ClientConnection {
 
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-    /** The approximate memory of the objects that track one request or one incomplete write. */
-    private static final int TRACKING_BYTES = 512;
+    private enum State {
+        OPEN,
+        /** The channel has left one shard and is not yet registered with the next. */
+        MIGRATING,
+        CLOSED
+    }
 
     private static final int MAX_READS_PER_ITERATION = 8;
 
@@ -48,6 +46,7 @@ public final class ClientConnection {
     private final ListenerConfig.ConnectionLimits limits;
     private final FrameReader frames;
     private final ClientSession session;
+    private final ConnectionMemory memory = new ConnectionMemory();
     private final ShardAffinity affinity = new ShardAffinity();
     private final WriteFrequency writeFrequency = new WriteFrequency();
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
@@ -55,17 +54,13 @@ public final class ClientConnection {
     private ListenerShard shard;
     private @Nullable ListenerShard migrationTarget;
     private @Nullable ShardState shardState;
-    private long inFlightBytes;
-    private int chargedInputBytes;
-    private long unwrittenBytes;
+    private State state = State.OPEN;
     private long lastActivityNanos;
-    private long inputStartNanos;
-    private long lastWriteProgressNanos;
     private boolean flushScheduled;
     private boolean throttled;
-    private boolean moving;
     private boolean reading = true;
-    private boolean closed;
+
+    /** Whether the last Produce request had {@code acks} other than 0. */
     private boolean expectsResponses = true;
 
     ClientConnection(Channel channel, InetSocketAddress remoteAddress, ListenerShard shard) {
@@ -94,17 +89,17 @@ public final class ClientConnection {
     }
 
     public boolean isClosed() {
-        return closed;
+        return state == State.CLOSED;
     }
 
     public @Nullable ShardState getShardState() {
         return shardState;
     }
 
-    /** Closes the previous state and keeps {@code state} until the connection closes. */
-    public void replaceShardState(@Nullable ShardState state) {
+    /** Closes the previous state and keeps {@code newState} until the connection closes. */
+    public void replaceShardState(@Nullable ShardState newState) {
         ShardState previousState = shardState;
-        shardState = state;
+        shardState = newState;
         if (previousState != null) {
             previousState.close();
         }
@@ -126,7 +121,7 @@ public final class ClientConnection {
         int loopIndex = shardIndex != NO_SHARD && writeFrequency.isInfrequent()
                 ? shard.getConnectionLoopIndex(shardIndex)
                 : shardIndex;
-        if (affinity.recordRequest(loopIndex, shard.getIndex()) && shardState == null && !closed) {
+        if (affinity.recordRequest(loopIndex, shard.getIndex()) && shardState == null && !isClosed()) {
             migrationTarget = shard.getSibling(loopIndex);
         }
     }
@@ -144,7 +139,7 @@ public final class ClientConnection {
 
     /** Closes the connection and drops the requests that have not started. */
     public void close() {
-        expectsResponses = true;
+        discardInput();
         markClosed();
         channel.close();
     }
@@ -160,13 +155,15 @@ public final class ClientConnection {
         if (tls == null) {
             channel.config().setRecvByteBufAllocator(new ReadBufferSource());
         } else {
-            SslHandler handler = tls.getIdentity().publicContext().newHandler(channel.alloc());
-            handler.setHandshakeTimeoutMillis(
-                    shard.getSecurity().authenticationTimeout().toMillis());
-            channel.pipeline().addLast(handler);
+            ClientTlsHandler.addToPipeline(
+                    channel, this, tls, shard.getSecurity().authenticationTimeout());
         }
         channel.pipeline().addLast(new ChannelEvents());
         shard.registerChannel(channel);
+    }
+
+    void reportInvalidRequest(RuntimeException cause) {
+        shard.reportInvalidRequest(this, cause);
     }
 
     boolean awaitsSingleAcknowledgement() {
@@ -185,8 +182,7 @@ public final class ClientConnection {
         try {
             while (!exchanges.isEmpty() && exchanges.getFirst().isComplete()) {
                 Exchange exchange = exchanges.removeFirst();
-                inFlightBytes -= exchange.chargedBytes;
-                shard.getRequestBudget().addBytes(-exchange.chargedBytes);
+                memory.releaseRequest(shard, exchange.chargedBytes);
                 lastActivityNanos = shard.getCoarseNanos();
                 shard.getMetrics().recordResponse(exchange);
                 exchange.writeResponse(writer);
@@ -200,7 +196,11 @@ public final class ClientConnection {
         sendResponses(writer);
         flushScheduled = false;
         processInput();
-        if (migrationTarget != null && exchanges.isEmpty() && unwrittenBytes == 0 && !throttled && !flushScheduled) {
+        if (migrationTarget != null
+                && exchanges.isEmpty()
+                && memory.getUnwrittenBytes() == 0
+                && !throttled
+                && !flushScheduled) {
             migrateTo(migrationTarget);
         }
     }
@@ -210,12 +210,11 @@ public final class ClientConnection {
         // Only a Produce request waits for the broker; a fetch waits for as long as its client chooses.
         boolean waitsForServer =
                 throttled || (!exchanges.isEmpty() && exchanges.getFirst().allowsPipelining());
-        return !waitsForServer && inputStartNanos - deadlineNanos < 0 ? chargedInputBytes : 0;
+        return waitsForServer ? 0 : memory.getStalledInputBytes(deadlineNanos);
     }
 
-    /** Returns the unwritten response bytes, if no write has completed since {@code deadlineNanos}. */
     long getStalledOutputBytes(long deadlineNanos) {
-        return lastWriteProgressNanos - deadlineNanos < 0 ? unwrittenBytes : 0;
+        return memory.getStalledOutputBytes(deadlineNanos);
     }
 
     boolean isIdleSince(long deadlineNanos) {
@@ -224,28 +223,19 @@ public final class ClientConnection {
 
     private void sendResponses(ResponseWriter writer) {
         int sizeBytes = writer.getSizeBytes();
-        if (closed || sizeBytes == 0) {
+        if (isClosed() || sizeBytes == 0) {
             writer.discard();
             return;
         }
         shard.getMetrics().sentBytes().add(sizeBytes);
         ChannelFuture write = writer.sendTo(channel);
         if (!write.isDone()) {
-            if (unwrittenBytes == 0) {
-                lastWriteProgressNanos = shard.getCoarseNanos();
-            }
-            addUnwrittenBytes(sizeBytes + TRACKING_BYTES);
+            memory.chargeWrite(shard, sizeBytes);
             write.addListener(_ -> {
-                lastWriteProgressNanos = shard.getCoarseNanos();
-                addUnwrittenBytes(-sizeBytes - TRACKING_BYTES);
+                memory.releaseWrite(shard, sizeBytes);
                 scheduleFlush();
             });
         }
-    }
-
-    private void addUnwrittenBytes(int bytes) {
-        unwrittenBytes += bytes;
-        shard.getResponseBudget().addBytes(bytes);
     }
 
     private void processInput() {
@@ -255,48 +245,46 @@ public final class ClientConnection {
                 startRequest(frameBytes);
             }
             boolean hasCompleteFrame = frameBytes != FrameReader.INCOMPLETE;
-            if (closed && !hasCompleteFrame) {
+            if (isClosed() && !hasCompleteFrame) {
                 frames.release();
             }
             boolean hasBudget = shard.getRequestBudget().hasCapacity();
             boolean hasReadSpace = frames.retainRemainder(hasBudget);
-            boolean needsBudget = !hasReadSpace || (!hasBudget && inFlightBytes > 0 && !frames.hasInput());
-            if (needsBudget && !closed) {
+            boolean needsBudget = !hasReadSpace || (!hasBudget && memory.getInFlightBytes() > 0 && !frames.hasInput());
+            if (needsBudget && !isClosed()) {
                 shard.awaitRequestBudget(this);
             }
             // A throttled client's requests wait in its socket, where they hold none of the shard's memory.
             setReading(!hasCompleteFrame && !needsBudget && !throttled);
         } catch (RuntimeException e) {
-            shard.reportInvalidRequest(this, e);
+            reportInvalidRequest(e);
             close();
         }
-        chargeInputBytes(frames.getPrivateBytes());
+        memory.setInputBytes(shard, frames.getPrivateBytes());
     }
 
     private boolean canStartRequest() {
-        if (throttled || migrationTarget != null || unwrittenBytes >= limits.maxUnwrittenBytes()) {
+        if (throttled || migrationTarget != null || memory.getUnwrittenBytes() >= limits.maxUnwrittenBytes()) {
             return false;
         }
         return exchanges.isEmpty()
                 || (frames.isProduceFrame()
                         && exchanges.getLast().allowsPipelining()
                         && exchanges.size() < limits.maxRequestCount()
-                        && inFlightBytes < limits.maxRequestBytes());
+                        && memory.getInFlightBytes() < limits.maxRequestBytes());
     }
 
     private void startRequest(int frameBytes) {
         // Other requests can wait for as long as their client chooses, so they must not hold the producers' budget.
-        int chargedBytes = frames.isProduceFrame() ? frameBytes + TRACKING_BYTES : 0;
+        int chargedBytes = frames.isProduceFrame() ? frameBytes + ConnectionMemory.TRACKING_BYTES : 0;
         ByteBuf frame = frames.takeFrame(frameBytes);
         try {
             short apiKey = frame.getShort(frame.readerIndex());
             Exchange exchange = shard.getProcessor().parseRequest(this, frame);
             exchange.chargedBytes = chargedBytes;
-            inFlightBytes += chargedBytes;
-            shard.getRequestBudget().addBytes(chargedBytes);
+            memory.chargeRequest(shard, chargedBytes);
             shard.getMetrics().recordRequest(exchange, apiKey);
             shard.getMetrics().receivedBytes().add(frameBytes);
-            inputStartNanos = shard.getCoarseNanos();
             exchanges.addLast(exchange);
             exchange.start();
         } finally {
@@ -304,18 +292,8 @@ public final class ClientConnection {
         }
     }
 
-    private void chargeInputBytes(int bytes) {
-        if (bytes != chargedInputBytes) {
-            if (bytes > chargedInputBytes) {
-                inputStartNanos = shard.getCoarseNanos();
-            }
-            shard.getRequestBudget().addBytes(bytes - chargedInputBytes);
-            chargedInputBytes = bytes;
-        }
-    }
-
     private void setReading(boolean enabled) {
-        if (reading != enabled && !closed) {
+        if (reading != enabled && !isClosed()) {
             reading = enabled;
             channel.config().setAutoRead(enabled);
         }
@@ -324,8 +302,8 @@ public final class ClientConnection {
     private void migrateTo(ListenerShard target) {
         migrationTarget = null;
         setReading(false);
-        moving = true;
-        chargeInputBytes(0);
+        state = State.MIGRATING;
+        memory.setInputBytes(shard, 0);
         shard.removeConnection(this);
         shard.getMetrics().migratedConnections().increment();
         channel.deregister().addListener(_ -> {
@@ -334,13 +312,14 @@ public final class ClientConnection {
         });
     }
 
+    private void discardInput() {
+        frames.release();
+        memory.setInputBytes(shard, 0);
+    }
+
     private void markClosed() {
-        if (expectsResponses) {
-            frames.release();
-            chargeInputBytes(0);
-        }
-        if (!closed) {
-            closed = true;
+        if (!isClosed()) {
+            state = State.CLOSED;
             migrationTarget = null;
             shard.removeConnection(this);
             replaceShardState(null);
@@ -351,7 +330,9 @@ public final class ClientConnection {
     private final class ChannelEvents extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRegistered(ChannelHandlerContext context) {
-            moving = false;
+            if (state == State.MIGRATING) {
+                state = State.OPEN;
+            }
             lastActivityNanos = shard.getCoarseNanos();
             if (!shard.addConnection(ClientConnection.this)) {
                 close();
@@ -363,10 +344,10 @@ public final class ClientConnection {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             frames.addInput((ByteBuf) message);
-            if (closed) {
+            if (isClosed()) {
                 frames.release();
             }
-            if (moving) {
+            if (state == State.MIGRATING) {
                 // TLS completes a record that it has begun, even after reading was turned off.
                 frames.retainRemainder(true);
             } else {
@@ -375,38 +356,17 @@ public final class ClientConnection {
         }
 
         @Override
-        public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-                try {
-                    session.acceptCertificate(context.pipeline()
-                            .get(SslHandler.class)
-                            .engine()
-                            .getSession()
-                            .getPeerPrincipal()
-                            .getName());
-                    markAuthenticated();
-                } catch (SSLPeerUnverifiedException _) {
-                    // A client without a certificate uses SASL.
-                }
-            }
-        }
-
-        @Override
         public void channelInactive(ChannelHandlerContext context) {
+            // The complete requests of a producer with acks=0 still run after it has disconnected.
+            if (expectsResponses) {
+                discardInput();
+            }
             markClosed();
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (cause.getCause() instanceof SSLException failure) {
-                // The message about a record that is not TLS can quote the input.
-                shard.reportInvalidRequest(
-                        ClientConnection.this,
-                        new InvalidRequestException(
-                                failure instanceof NotSslRecordException
-                                        ? "This port requires TLS"
-                                        : "TLS failed: " + failure.getMessage()));
-            } else if (cause instanceof IOException) {
+            if (cause instanceof IOException) {
                 LOG.debug("The connection of client={} failed: {}", ClientConnection.this, cause.toString());
             } else {
                 LOG.error(
