@@ -26,6 +26,18 @@ A trial of Apache Kafka 4.4.0's tiered storage, as a new user, gave the failures
 - **A broker that does not answer is down.** In a trial installation with one certificate for each node, `status` told the operator to
   restart two healthy brokers whose certificates the client did not trust. It now prints the client's error.
 
+## Metrics without the Prometheus client
+
+`Metrics` and `Histogram` are part of `NodeEnvironment`, so the protocol logic uses them inside the simulator, where time, threads and
+settings come only from the environment. The Prometheus Java client (`prometheus-metrics-core` 1.10.0, from reading its source; it was
+not tried or measured) does not keep to that: each builder loads process-wide properties, counters and histograms read the wall clock
+when they are created, and exemplars and native histogram resets use a static scheduler thread. Each shard also registers its own
+counter or gauge under a shared name, `Metrics` sums them, and tests read the sums by name.
+
+So `Metrics` would stay with the library, which could replace only `PrometheusFormat` (about 70 lines), through an adapter that converts
+the same values into its snapshots. The price of this choice: a label is part of the metric's name and is not escaped, so a label value
+must be a constant, never a user's text. `PrometheusTest` has a real Prometheus scrape the output.
+
 ## Log rotation
 
 Logback's rolling policies rename the file. A local node's stderr is open on the same `node.log`, so after a rename the JVM's fatal
