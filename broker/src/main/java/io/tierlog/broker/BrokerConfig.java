@@ -1,6 +1,5 @@
 package io.tierlog.broker;
 
-import io.netty.util.internal.PlatformDependent;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.storage.StorageConfig;
@@ -32,9 +31,8 @@ public record BrokerConfig(
         TieringConfig tiering,
         int coldResultBytes) {
 
-    /** Returns the production settings for {@code node}. */
-    public static BrokerConfig fromNodeConfig(NodeConfig node) {
-        long directMemoryBytes = PlatformDependent.maxDirectMemory();
+    /** Returns the production settings for {@code node} in a process that may allocate {@code directMemoryBytes}. */
+    public static BrokerConfig fromNodeConfig(NodeConfig node, long directMemoryBytes) {
         OptionalLong capacityBytes = node.localCapacityBytes() == Long.MAX_VALUE
                 ? OptionalLong.empty()
                 : OptionalLong.of(node.localCapacityBytes());

@@ -22,6 +22,11 @@ public final class Backoff {
         this.ceilingNanos = initialNanos;
     }
 
+    /** Returns the backoff for retries of an object store call on which other work waits. */
+    public static Backoff createForStoreCalls(RandomGenerator random) {
+        return new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2), random);
+    }
+
     /** Returns a delay between half the current ceiling and the ceiling, then doubles the ceiling up to the maximum. */
     public Duration computeNextDelay() {
         long delayNanos = ceilingNanos - random.nextLong(ceilingNanos / 2 + 1);

@@ -2,6 +2,7 @@ package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tierlog.common.format.Checksums;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.format.ZstdCodec;
@@ -32,7 +33,7 @@ public final class BlockCodec {
             throws CorruptDataException {
         ByteBuf stored = range.slice(Math.toIntExact(block.position() - rangePosition), block.storedBytes());
         String source = "The block at position=%d of key=%s".formatted(block.position(), key);
-        Fields.checkEqual(source, "checksum", Fields.computeChecksum(stored.nioBuffer()), block.checksum());
+        Fields.checkEqual(source, "checksum", Checksums.computeCrc32c(stored.nioBuffer()), block.checksum());
         // The size in the footer alone must not reserve memory.
         Fields.checkEqual(source, "sizeBytes", readContentSize(block, stored), (long) block.sizeBytes());
         return switch (block.codec()) {

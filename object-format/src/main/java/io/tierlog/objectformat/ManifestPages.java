@@ -2,7 +2,9 @@ package io.tierlog.objectformat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.Checksums;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import java.io.IOException;
@@ -26,8 +28,8 @@ public final class ManifestPages {
     public static EncodedPage encodePage(
             PartitionId partitionId, UUID pageId, int uploaderEpoch, List<RemoteSegment> entries, long logStartOffset) {
         ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + entries.size() * ENTRY_BYTES);
-        Fields.writeId(payload, partitionId.topicId()).putInt(partitionId.index());
-        Fields.writeId(payload, pageId).putInt(entries.size());
+        IdCodec.writeId(payload, partitionId.topicId()).putInt(partitionId.index());
+        IdCodec.writeId(payload, pageId).putInt(entries.size());
         long sizeBytes = 0;
         long maxTimestamp = Long.MIN_VALUE;
         for (RemoteSegment entry : entries) {
@@ -46,7 +48,7 @@ public final class ManifestPages {
                 maxTimestamp,
                 entries.getFirst().commitTimeMs(),
                 entries.getLast().commitTimeMs(),
-                Fields.computeChecksum(ByteBuffer.wrap(payload.array())));
+                Checksums.computeCrc32c(ByteBuffer.wrap(payload.array())));
         return new EncodedPage(reference, FORMAT.encode(payload.array()));
     }
 
@@ -60,14 +62,14 @@ public final class ManifestPages {
             throws IOException {
         String source = "pageId=%s of partition=%s".formatted(page.pageId(), partitionId);
         ByteBuffer payload = ByteBuffer.wrap(FORMAT.decode(content, source).payload());
-        Fields.checkEqual(source, "checksum", Fields.computeChecksum(payload.duplicate()), page.checksum());
+        Fields.checkEqual(source, "checksum", Checksums.computeCrc32c(payload.duplicate()), page.checksum());
         Fields.checkEqual(
                 source,
                 "payloadBytes",
                 (long) payload.remaining(),
                 HEADER_BYTES + (long) Math.max(1, page.segmentCount()) * ENTRY_BYTES);
-        Fields.checkEqual(source, "partition", new PartitionId(Fields.readId(payload), payload.getInt()), partitionId);
-        Fields.checkEqual(source, "pageId", Fields.readId(payload), page.pageId());
+        Fields.checkEqual(source, "partition", new PartitionId(IdCodec.readId(payload), payload.getInt()), partitionId);
+        Fields.checkEqual(source, "pageId", IdCodec.readId(payload), page.pageId());
         Fields.checkEqual(source, "segmentCount", payload.getInt(), page.segmentCount());
         List<RemoteSegment> entries = new ArrayList<>();
         long previousEndOffset = page.startOffset();
@@ -94,7 +96,7 @@ public final class ManifestPages {
     }
 
     private static void writeEntry(ByteBuffer payload, RemoteSegment entry) {
-        Fields.writeId(payload, entry.segmentId())
+        IdCodec.writeId(payload, entry.segmentId())
                 .putInt(entry.uploaderEpoch())
                 .putLong(entry.startOffset())
                 .putLong(entry.endOffset())
@@ -109,7 +111,7 @@ public final class ManifestPages {
 
     private static RemoteSegment readEntry(ByteBuffer payload) {
         return new RemoteSegment(
-                Fields.readId(payload),
+                IdCodec.readId(payload),
                 payload.getInt(),
                 payload.getLong(),
                 payload.getLong(),

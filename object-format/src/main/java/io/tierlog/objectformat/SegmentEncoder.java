@@ -2,6 +2,8 @@ package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierlog.common.format.Checksums;
+import io.tierlog.common.format.CompressionBackoff;
 import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ public final class SegmentEncoder implements AutoCloseable {
     private final int chunkBytes;
     private final SegmentFooter.Identity identity;
     private final Source source;
+    private final CompressionBackoff backoff = new CompressionBackoff(1, MAX_SKIPPED_CHUNKS);
     private final List<Chunk> chunks = new ArrayList<>();
 
     private ByteBuf unencodedBatches = Unpooled.EMPTY_BUFFER;
@@ -41,8 +44,6 @@ public final class SegmentEncoder implements AutoCloseable {
     private long nextPosition;
     private long nextBatchPosition;
     private long checksum = RecordBatches.INITIAL_CHECKSUM;
-    private int skipInterval;
-    private int remainingSkipCount;
     private @Nullable StoredBlock producerSnapshot;
     private @Nullable SegmentFooter footer;
 
@@ -137,16 +138,13 @@ public final class SegmentEncoder implements AutoCloseable {
         nextBatchPosition += sizeBytes;
     }
 
-    /** Each chunk that does not shrink doubles the number of following chunks that are stored without an attempt. */
+    /** A precompressed chunk counts as a skipped one. The repair of an object depends on the same choices. */
     private StoredBlock encodeBatches(ByteBuf batches, boolean precompressed) {
-        if (precompressed || remainingSkipCount > 0) {
-            remainingSkipCount = Math.max(0, remainingSkipCount - 1);
+        if (backoff.skipInput() || precompressed) {
             return encodeBlock(batches, false);
         }
         StoredBlock block = encodeBlock(batches, true);
-        skipInterval =
-                block.codec() == StoredBlock.Codec.NONE ? Math.clamp(2L * skipInterval, 1, MAX_SKIPPED_CHUNKS) : 0;
-        remainingSkipCount = skipInterval;
+        backoff.recordAttempt(block.codec() != StoredBlock.Codec.NONE);
         return block;
     }
 
@@ -158,7 +156,7 @@ public final class SegmentEncoder implements AutoCloseable {
                 pendingBytes.readableBytes(),
                 contents.readableBytes(),
                 compressed != null ? StoredBlock.Codec.ZSTD : StoredBlock.Codec.NONE,
-                Fields.computeChecksum(pendingBytes.nioBuffer()));
+                Checksums.computeCrc32c(pendingBytes.nioBuffer()));
         nextPosition = block.getEndPosition();
         return block;
     }

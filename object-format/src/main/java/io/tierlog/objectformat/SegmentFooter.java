@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import java.io.IOException;
@@ -110,10 +111,10 @@ public record SegmentFooter(
 
     byte[] encodeFooter() {
         ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + chunks.size() * CHUNK_ENTRY_BYTES);
-        Fields.writeId(payload, identity.clusterId());
-        Fields.writeId(payload, identity.partitionId().topicId())
+        IdCodec.writeId(payload, identity.clusterId());
+        IdCodec.writeId(payload, identity.partitionId().topicId())
                 .putInt(identity.partitionId().index());
-        Fields.writeId(payload, identity.segmentId())
+        IdCodec.writeId(payload, identity.segmentId())
                 .putInt(identity.uploaderEpoch())
                 .putLong(identity.startOffset())
                 .putInt(dataEpoch)
@@ -147,9 +148,9 @@ public record SegmentFooter(
                     "The footer of key=%s has no chunk: sizeBytes=%d".formatted(key, encoded.length));
         }
         Identity identity = new Identity(
-                Fields.readId(payload),
-                new PartitionId(Fields.readId(payload), payload.getInt()),
-                Fields.readId(payload),
+                IdCodec.readId(payload),
+                new PartitionId(IdCodec.readId(payload), payload.getInt()),
+                IdCodec.readId(payload),
                 payload.getInt(),
                 payload.getLong());
         Fields.checkEqual(key, "identity", identity.formatKey(), key);

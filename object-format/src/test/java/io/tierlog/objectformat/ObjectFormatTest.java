@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.Checksums;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.metadata.OpenUpload;
@@ -169,7 +170,7 @@ class ObjectFormatTest {
         byte[] stored =
                 mutateBytes(ByteBufUtil.getBytes(object.content(), (int) block.position(), block.storedBytes()));
         StoredBlock mutatedBlock = new StoredBlock(
-                0, stored.length, block.sizeBytes(), block.codec(), Fields.computeChecksum(ByteBuffer.wrap(stored)));
+                0, stored.length, block.sizeBytes(), block.codec(), Checksums.computeCrc32c(ByteBuffer.wrap(stored)));
         ByteBuf batches = new BlockCodec(HEAP)
                 .decodeChunk(
                         new Chunk(chunk.startOffset(), chunk.endOffset(), 0, 0, mutatedBlock),
@@ -185,7 +186,7 @@ class ObjectFormatTest {
         byte[] payload = mutateBytes(Arrays.copyOfRange(page.content(), 12, page.content().length - 4));
         PageReference original = page.reference();
         PageReference reference = new PageReference(
-                original.pageId(), 3, 0, 50, 5, 5000, 0, 0, 0, 0, Fields.computeChecksum(ByteBuffer.wrap(payload)));
+                original.pageId(), 3, 0, 50, 5, 5000, 0, 0, 0, 0, Checksums.computeCrc32c(ByteBuffer.wrap(payload)));
         assertThat(ManifestPages.decodePage(
                         PARTITION_ID, reference, new BlobFormat("page", 0x544c4d50, 1).encode(payload)))
                 .hasSize(5);

@@ -7,8 +7,10 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.storage.LogStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +64,7 @@ final class FollowerStream implements ConnectionHandler {
         int handle = nextHandle++;
         followers.put(handle, follower);
         ByteBuf message = getFrame().writeByte(PullProtocol.SUBSCRIBE).writeInt(handle);
-        PullProtocol.writePartitionId(message, partitionId);
+        IdCodec.writePartitionId(message, partitionId);
         PullProtocol.writePosition(message.writeInt(leaderEpoch), position);
         return handle;
     }
@@ -216,59 +218,78 @@ final class FollowerStream implements ConnectionHandler {
             requestPull();
             return true;
         }
+        // The follower is null for an ended subscription, whose message is read and ignored.
         PartitionFollower follower = followers.get(received.readInt());
         switch (type) {
             case PullProtocol.BATCHES -> {
-                boolean startsSegment = received.readBoolean();
-                ByteBuf batches = PullProtocol.readSizedBytes(received);
-                if (batches.readableBytes() > context.logStore().getAppendLimitBytes()) {
-                    throw new CorruptDataException(
-                            "The leader sent sizeBytes=%d of batches, above this broker's limit of %d"
-                                    .formatted(
-                                            batches.readableBytes(),
-                                            context.logStore().getAppendLimitBytes()));
-                }
-                if (follower != null) {
-                    if (!context.logStore().hasAppendCapacity(batches.readableBytes())) {
-                        received.readerIndex(messageIndex);
-                        return false;
-                    }
-                    shard.getPacing().countAppend();
-                    follower.appendBatches(batches, startsSegment);
+                if (!handleBatches(received, follower)) {
+                    received.readerIndex(messageIndex);
+                    return false;
                 }
             }
-            case PullProtocol.HIGH_WATERMARK -> {
-                long highWatermark = received.readLong();
-                if (follower != null) {
-                    follower.advanceHighWatermark(highWatermark);
-                }
-            }
-            case PullProtocol.MARKER -> {
-                int epoch = received.readInt();
-                if (follower != null) {
-                    follower.appendMarker(epoch);
-                }
-            }
-            case PullProtocol.TRUNCATE -> {
-                LogPosition epochEnd = PullProtocol.readPosition(received);
-                if (follower != null) {
-                    follower.truncateLog(epochEnd);
-                }
-            }
-            case PullProtocol.RESET -> {
-                LogPosition position = PullProtocol.readPosition(received);
-                ByteBuf snapshot = PullProtocol.readSizedBytes(received);
-                if (follower != null) {
-                    follower.resetLog(position, ByteBufUtil.getBytes(snapshot));
-                }
-            }
-            case PullProtocol.END -> {
-                if (follower != null) {
-                    follower.onDisconnected();
-                }
-            }
+            case PullProtocol.HIGH_WATERMARK -> handleHighWatermark(received, follower);
+            case PullProtocol.MARKER -> handleMarker(received, follower);
+            case PullProtocol.TRUNCATE -> handleTruncate(received, follower);
+            case PullProtocol.RESET -> handleReset(received, follower);
+            case PullProtocol.END -> handleEnd(follower);
             default -> throw PullProtocol.createUnexpectedTypeException(type);
         }
         return true;
+    }
+
+    /** Returns false if the log store has no capacity for the batches. */
+    private boolean handleBatches(ByteBuf received, @Nullable PartitionFollower follower) throws CorruptDataException {
+        boolean startsSegment = received.readBoolean();
+        ByteBuf batches = PullProtocol.readSizedBytes(received);
+        LogStore logStore = context.logStore();
+        if (batches.readableBytes() > logStore.getAppendLimitBytes()) {
+            throw new CorruptDataException("The leader sent sizeBytes=%d of batches, above this broker's limit of %d"
+                    .formatted(batches.readableBytes(), logStore.getAppendLimitBytes()));
+        }
+        if (follower != null) {
+            if (!logStore.hasAppendCapacity(batches.readableBytes())) {
+                return false;
+            }
+            shard.getPacing().countAppend();
+            follower.appendBatches(batches, startsSegment);
+        }
+        return true;
+    }
+
+    private static void handleHighWatermark(ByteBuf received, @Nullable PartitionFollower follower) {
+        long highWatermark = received.readLong();
+        if (follower != null) {
+            follower.advanceHighWatermark(highWatermark);
+        }
+    }
+
+    private static void handleMarker(ByteBuf received, @Nullable PartitionFollower follower)
+            throws CorruptDataException {
+        int epoch = received.readInt();
+        if (follower != null) {
+            follower.appendMarker(epoch);
+        }
+    }
+
+    private static void handleTruncate(ByteBuf received, @Nullable PartitionFollower follower) {
+        LogPosition epochEnd = PullProtocol.readPosition(received);
+        if (follower != null) {
+            follower.truncateLog(epochEnd);
+        }
+    }
+
+    private static void handleReset(ByteBuf received, @Nullable PartitionFollower follower)
+            throws CorruptDataException {
+        LogPosition position = PullProtocol.readPosition(received);
+        ByteBuf snapshot = PullProtocol.readSizedBytes(received);
+        if (follower != null) {
+            follower.resetLog(position, ByteBufUtil.getBytes(snapshot));
+        }
+    }
+
+    private static void handleEnd(@Nullable PartitionFollower follower) {
+        if (follower != null) {
+            follower.onDisconnected();
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.tierlog.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.CompressionBackoff;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.ZstdCodec;
 
@@ -16,7 +17,7 @@ final class FrameCompressor {
     static final int SKIPPED_FRAME_COUNT = 16;
 
     private final ZstdCodec codec;
-    private int remainingSkipCount;
+    private final CompressionBackoff backoff = new CompressionBackoff(SKIPPED_FRAME_COUNT, SKIPPED_FRAME_COUNT);
 
     FrameCompressor(ZstdCodec codec) {
         this.codec = codec;
@@ -27,13 +28,12 @@ final class FrameCompressor {
         if (frame.readableBytes() < MIN_FRAME_BYTES || frame.readableBytes() > MAX_FRAME_BYTES) {
             return frame;
         }
-        if (remainingSkipCount > 0) {
-            remainingSkipCount--;
+        if (backoff.skipInput()) {
             return frame;
         }
         ByteBuf compressed = codec.compressBytes(frame);
+        backoff.recordAttempt(compressed != null);
         if (compressed == null) {
-            remainingSkipCount = SKIPPED_FRAME_COUNT;
             return frame;
         }
         frame.clear().writeByte(PullProtocol.COMPRESSED).writeBytes(compressed);

@@ -5,6 +5,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import java.time.Duration;
@@ -315,7 +316,7 @@ final class LeaderStream implements ConnectionHandler {
 
     private void handleSubscribe(ByteBuf received) throws CorruptDataException {
         int handle = received.readInt();
-        PartitionId partitionId = PullProtocol.readPartitionId(received);
+        PartitionId partitionId = IdCodec.readPartitionId(received);
         if (subscriptions.containsKey(handle)
                 || pendingSubscriptions.containsKey(partitionId)
                 || pendingSubscriptions.size() >= MAX_SUBSCRIPTIONS) {

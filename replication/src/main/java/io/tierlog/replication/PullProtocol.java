@@ -2,8 +2,8 @@ package io.tierlog.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
-import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.IdCodec;
 import java.util.UUID;
 
 /**
@@ -48,23 +48,6 @@ final class PullProtocol {
 
     private PullProtocol() {}
 
-    static void writeId(ByteBuf frame, UUID id) {
-        frame.writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
-    }
-
-    static UUID readId(ByteBuf frame) {
-        return new UUID(frame.readLong(), frame.readLong());
-    }
-
-    static void writePartitionId(ByteBuf frame, PartitionId partitionId) {
-        writeId(frame, partitionId.topicId());
-        frame.writeInt(partitionId.index());
-    }
-
-    static PartitionId readPartitionId(ByteBuf frame) {
-        return new PartitionId(readId(frame), frame.readInt());
-    }
-
     static void writePosition(ByteBuf frame, LogPosition position) {
         frame.writeInt(position.epoch()).writeLong(position.endOffset());
     }
@@ -75,7 +58,7 @@ final class PullProtocol {
 
     /** Writes the protocol version and the cluster id, with which every connection begins. */
     static void writePreamble(ByteBuf frame, UUID clusterId) {
-        writeId(frame.writeShort(VERSION), clusterId);
+        IdCodec.writeId(frame.writeShort(VERSION), clusterId);
     }
 
     static void checkPreamble(ByteBuf frame, UUID expectedClusterId) throws CorruptDataException {
@@ -85,7 +68,7 @@ final class PullProtocol {
                     "The peer uses replication protocol version=%d; this broker supports version=%d"
                             .formatted(version, VERSION));
         }
-        UUID clusterId = readId(frame);
+        UUID clusterId = IdCodec.readId(frame);
         if (!clusterId.equals(expectedClusterId)) {
             throw new CorruptDataException(
                     "The peer belongs to clusterId=%s, not to clusterId=%s".formatted(clusterId, expectedClusterId));

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.storage.LocalSegment;
@@ -36,7 +37,7 @@ final class RepairSource implements ConnectionHandler {
             ShardReplication shard, PartitionId partitionId, int epoch, long offset, long endOffset) {
         ByteBuf request = shard.getContext().environment().allocator().ioBuffer(REQUEST_BYTES);
         PullProtocol.writePreamble(request, shard.getImage().clusterId());
-        PullProtocol.writePartitionId(request, partitionId);
+        IdCodec.writePartitionId(request, partitionId);
         return request.writeInt(epoch).writeLong(offset).writeLong(endOffset);
     }
 
@@ -54,7 +55,7 @@ final class RepairSource implements ConnectionHandler {
             connection.close();
             return;
         }
-        ReplicatedLog replica = shard.findLog(PullProtocol.readPartitionId(request));
+        ReplicatedLog replica = shard.findLog(IdCodec.readPartitionId(request));
         int epoch = request.readInt();
         long offset = request.readLong();
         long endOffset = request.readLong();

@@ -90,8 +90,13 @@ public final class BrokerProcess implements AutoCloseable {
         HttpServer http = HttpServer.start(environment, config, system.getSecurity());
         SecurityServices security = SecurityServices.create(environment, system.getSecurity());
         DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
+        // The JDK has no public API for the effective limit.
+        long directMemoryBytes = PlatformDependent.maxDirectMemory();
         Broker broker = Broker.start(
-                environment, BrokerConfig.fromNodeConfig(config), store, List.of(descriptionExchange.getService()));
+                environment,
+                BrokerConfig.fromNodeConfig(config, directMemoryBytes),
+                store,
+                List.of(descriptionExchange.getService()));
         http.setReadinessCheck(() -> Optional.of("the broker waits for its registration with an active controller"));
         AccessPolicy policy = security.listener().policy();
         if (policy != null) {
@@ -113,7 +118,7 @@ public final class BrokerProcess implements AutoCloseable {
                     services,
                     broker.getLogServices(),
                     broker.getConnectionLoopServices(),
-                    createListenerConfig(broker)));
+                    createListenerConfig(broker, directMemoryBytes)));
         } finally {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.push(() -> handOverLeadership(broker));
@@ -150,14 +155,14 @@ public final class BrokerProcess implements AutoCloseable {
         broker.stopGracefully().get(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private static ListenerConfig createListenerConfig(Broker broker) {
+    private static ListenerConfig createListenerConfig(Broker broker, long directMemoryBytes) {
         int maxConnections = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 ? (int) Math.min(MAX_CONNECTIONS, system.getMaxFileDescriptorCount() * CONNECTION_FILE_FRACTION)
                 : MAX_CONNECTIONS;
         return ListenerConfig.createDefault(
                 broker.getLogServices().size()
                         + broker.getConnectionLoopServices().size(),
-                (long) (PlatformDependent.maxDirectMemory() * CLIENT_MEMORY_FRACTION),
+                (long) (directMemoryBytes * CLIENT_MEMORY_FRACTION),
                 maxConnections);
     }
 }

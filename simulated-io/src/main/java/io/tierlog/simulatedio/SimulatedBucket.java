@@ -1,5 +1,6 @@
 package io.tierlog.simulatedio;
 
+import io.tierlog.common.format.Checksums;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.ObjectPage;
@@ -8,6 +9,7 @@ import io.tierlog.objectstore.ObjectStore.UploadedPart;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of the bucket. The public methods act at once and without faults; they are for tests. */
@@ -129,10 +130,8 @@ public final class SimulatedBucket {
     }
 
     UploadedPart storePart(MultipartUpload upload, int partNumber, byte[] content) throws ObjectStoreException {
-        CRC32C checksum = new CRC32C();
-        checksum.update(content);
-        UploadedPart part =
-                new UploadedPart(partNumber, Long.toHexString(checksum.getValue()), (int) checksum.getValue());
+        int checksum = Checksums.computeCrc32c(ByteBuffer.wrap(content));
+        UploadedPart part = new UploadedPart(partNumber, Integer.toHexString(checksum), checksum);
         getParts(upload).put(partNumber, new StoredPart(part, content));
         return part;
     }

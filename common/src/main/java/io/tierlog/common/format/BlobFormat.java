@@ -2,7 +2,6 @@ package io.tierlog.common.format;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * The envelope of small files and objects: {@code magic}, {@code version}, payload length, payload, and a CRC32C of all
@@ -58,8 +57,6 @@ public record BlobFormat(String name, int magic, int version) {
     }
 
     private static int computeChecksum(byte[] encoded) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(encoded, 0, encoded.length - Integer.BYTES);
-        return (int) checksum.getValue();
+        return Checksums.computeCrc32c(ByteBuffer.wrap(encoded, 0, encoded.length - Integer.BYTES));
     }
 }

@@ -8,7 +8,6 @@ import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,7 +27,7 @@ final class RetryingStore implements ObjectReader {
 
     /** Returns the result of {@code call}, or throws the failure of its last attempt. */
     static <T> T retryCall(Supplier<CompletableFuture<T>> call) throws IOException, InterruptedException {
-        Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2), new SplittableRandom());
+        Backoff backoff = Backoff.createForStoreCalls(new SplittableRandom());
         for (int attempt = 1; ; attempt++) {
             try {
                 return awaitResult(call.get());

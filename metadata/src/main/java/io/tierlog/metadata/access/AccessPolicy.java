@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who a user is and what it may do, from the metadata and a node's own settings. Thread-safe. */
@@ -56,7 +55,7 @@ public final class AccessPolicy {
         try {
             return deriveCredential(
                     mechanism,
-                    createFormatter(mechanism).saltedPassword(password, salt, iterationCount),
+                    new ScramAlgorithm(mechanism).computeSaltedPassword(password, salt, iterationCount),
                     salt,
                     iterationCount);
         } catch (GeneralSecurityException e) {
@@ -67,13 +66,7 @@ public final class AccessPolicy {
     /** Returns what is stored for {@code saltedPassword}, which must not be empty. */
     public static ScramCredential deriveCredential(
             ScramMechanism mechanism, byte[] saltedPassword, byte[] salt, int iterationCount) {
-        var keys = createFormatter(mechanism).generateCredential(salt, saltedPassword, iterationCount);
-        Base64.Encoder encoder = Base64.getEncoder();
-        return new ScramCredential(
-                encoder.encodeToString(salt),
-                encoder.encodeToString(keys.storedKey()),
-                encoder.encodeToString(keys.serverKey()),
-                iterationCount);
+        return new ScramAlgorithm(mechanism).deriveCredential(saltedPassword, salt, iterationCount);
     }
 
     /** Returns the credential of a user. An unknown user gets one that no password matches, so that a login does not reveal who exists. */
@@ -131,14 +124,5 @@ public final class AccessPolicy {
         byte[] entropy =
                 Arrays.copyOf(secret.computeProof("salt", name.getBytes(StandardCharsets.UTF_8)), SALT_ENTROPY_BYTES);
         return new BigInteger(1, entropy).toString(Character.MAX_RADIX).getBytes(StandardCharsets.US_ASCII);
-    }
-
-    public static ScramFormatter createFormatter(ScramMechanism mechanism) {
-        try {
-            return new ScramFormatter(org.apache.kafka.common.security.scram.internals.ScramMechanism.forMechanismName(
-                    mechanism.mechanismName()));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

@@ -4,6 +4,7 @@ import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.TopicNames;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
-import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Creation, growth, settings and deletion of topics. */
@@ -119,11 +119,7 @@ final class TopicDecisions {
     }
 
     private void validateName(String name) {
-        try {
-            org.apache.kafka.common.internals.Topic.validate(name);
-        } catch (InvalidTopicException e) {
-            throw new RequestException(Errors.INVALID_TOPIC_EXCEPTION, String.valueOf(e.getMessage()));
-        }
+        TopicNames.validateName(name);
         if (entry.getImage().getTopic(name) != null) {
             throw new RequestException(Errors.TOPIC_ALREADY_EXISTS, "Topic '%s' already exists.".formatted(name));
         }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.format.Checksums;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.io.EOFException;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -85,7 +85,7 @@ public final class S3ObjectStore implements ObjectStore {
         ByteBuffer body = content.slice();
         Duration callTimeout = config.computeTimeout(body.remaining());
         return executor.submitCall("UploadPart", upload.key(), callTimeout, (client, timeout) -> {
-            int checksum = computeChecksum(body);
+            int checksum = Checksums.computeCrc32c(body.duplicate());
             String entityTag = client.uploadPart(
                             request -> request.bucket(bucket)
                                     .key(upload.key())
@@ -277,7 +277,7 @@ public final class S3ObjectStore implements ObjectStore {
                         request -> request.bucket(bucket)
                                 .key(key)
                                 .ifNoneMatch(ifNoneMatch)
-                                .checksumCRC32C(encodeChecksum(computeChecksum(body)))
+                                .checksumCRC32C(encodeChecksum(Checksums.computeCrc32c(body.duplicate())))
                                 .overrideConfiguration(override),
                         createRequestBody(body));
             } catch (S3Exception failure) {
@@ -320,12 +320,6 @@ public final class S3ObjectStore implements ObjectStore {
                 () -> new ByteBufInputStream(Unpooled.wrappedBuffer(body)),
                 body.remaining(),
                 "application/octet-stream");
-    }
-
-    private static int computeChecksum(ByteBuffer body) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(body.duplicate());
-        return (int) checksum.getValue();
     }
 
     private static String encodeChecksum(int checksum) {

@@ -44,6 +44,8 @@ public final class AlterConfigsHandler {
 
     private record Resource(byte typeId, String name) {}
 
+    private record Alteration(Resource resource, List<Change> changes, ResponseCollector.ErrorSink errorSink) {}
+
     private final ShardServices services;
 
     public AlterConfigsHandler(ShardServices services) {
@@ -52,63 +54,68 @@ public final class AlterConfigsHandler {
 
     public CompletableFuture<IncrementalAlterConfigsResponseData> handleIncrementalRequest(
             RequestContext context, IncrementalAlterConfigsRequest request) {
-        IncrementalAlterConfigsRequestData data = request.data();
-        Duplicates<Resource> duplicates = new Duplicates<>(data.resources().stream()
-                .map(resource -> new Resource(resource.resourceType(), resource.resourceName())));
-        return services.confirmImage().thenCompose(image -> {
-            IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
-            ResponseCollector collector = new ResponseCollector();
-            for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource : data.resources()) {
-                var result = new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
-                        .setResourceType(resource.resourceType())
-                        .setResourceName(resource.resourceName())
-                        .setErrorMessage(null);
-                response.responses().add(result);
-                List<Change> changes = resource.configs().stream()
-                        .map(config -> new Change(config.name(), config.configOperation(), config.value()))
-                        .toList();
-                collector.addOperation(
-                        () -> alterResource(
-                                context.getPermissions(),
-                                image,
-                                duplicates,
-                                new Resource(resource.resourceType(), resource.resourceName()),
-                                changes,
-                                false,
-                                data.validateOnly()),
-                        (code, message) -> result.setErrorCode(code).setErrorMessage(message));
-            }
-            return collector.completeWith(response);
-        });
+        IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
+        List<Alteration> alterations = new ArrayList<>();
+        for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource :
+                request.data().resources()) {
+            var result = new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+                    .setResourceType(resource.resourceType())
+                    .setResourceName(resource.resourceName())
+                    .setErrorMessage(null);
+            response.responses().add(result);
+            alterations.add(new Alteration(
+                    new Resource(resource.resourceType(), resource.resourceName()),
+                    resource.configs().stream()
+                            .map(config -> new Change(config.name(), config.configOperation(), config.value()))
+                            .toList(),
+                    (code, message) -> result.setErrorCode(code).setErrorMessage(message)));
+        }
+        return alterResources(
+                context, alterations, /* replaceAll= */ false, request.data().validateOnly(), response);
     }
 
     public CompletableFuture<AlterConfigsResponseData> handleReplacingRequest(
             RequestContext context, AlterConfigsRequest request) {
-        AlterConfigsRequestData data = request.data();
-        Duplicates<Resource> duplicates = new Duplicates<>(data.resources().stream()
-                .map(resource -> new Resource(resource.resourceType(), resource.resourceName())));
+        AlterConfigsResponseData response = new AlterConfigsResponseData();
+        List<Alteration> alterations = new ArrayList<>();
+        for (AlterConfigsRequestData.AlterConfigsResource resource :
+                request.data().resources()) {
+            var result = new AlterConfigsResponseData.AlterConfigsResourceResponse()
+                    .setResourceType(resource.resourceType())
+                    .setResourceName(resource.resourceName())
+                    .setErrorMessage(null);
+            response.responses().add(result);
+            alterations.add(new Alteration(
+                    new Resource(resource.resourceType(), resource.resourceName()),
+                    resource.configs().stream()
+                            .map(config -> new Change(config.name(), OpType.SET.id(), config.value()))
+                            .toList(),
+                    (code, message) -> result.setErrorCode(code).setErrorMessage(message)));
+        }
+        return alterResources(
+                context, alterations, /* replaceAll= */ true, request.data().validateOnly(), response);
+    }
+
+    private <R> CompletableFuture<R> alterResources(
+            RequestContext context,
+            List<Alteration> alterations,
+            boolean replaceAll,
+            boolean validateOnly,
+            R response) {
+        Duplicates<Resource> duplicates = new Duplicates<>(alterations.stream().map(Alteration::resource));
         return services.confirmImage().thenCompose(image -> {
-            AlterConfigsResponseData response = new AlterConfigsResponseData();
             ResponseCollector collector = new ResponseCollector();
-            for (AlterConfigsRequestData.AlterConfigsResource resource : data.resources()) {
-                var result = new AlterConfigsResponseData.AlterConfigsResourceResponse()
-                        .setResourceType(resource.resourceType())
-                        .setResourceName(resource.resourceName())
-                        .setErrorMessage(null);
-                response.responses().add(result);
-                List<Change> changes = resource.configs().stream()
-                        .map(config -> new Change(config.name(), OpType.SET.id(), config.value()))
-                        .toList();
+            for (Alteration alteration : alterations) {
                 collector.addOperation(
                         () -> alterResource(
                                 context.getPermissions(),
                                 image,
                                 duplicates,
-                                new Resource(resource.resourceType(), resource.resourceName()),
-                                changes,
-                                true,
-                                data.validateOnly()),
-                        (code, message) -> result.setErrorCode(code).setErrorMessage(message));
+                                alteration.resource(),
+                                alteration.changes(),
+                                replaceAll,
+                                validateOnly),
+                        alteration.errorSink());
             }
             return collector.completeWith(response);
         });

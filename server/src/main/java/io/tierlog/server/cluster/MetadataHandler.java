@@ -1,6 +1,7 @@
 package io.tierlog.server.cluster;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.common.TopicNames;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
@@ -123,9 +124,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
     }
 
     static Errors selectUnknownTopicError(String name) {
-        return org.apache.kafka.common.internals.Topic.isValid(name)
-                ? Errors.UNKNOWN_TOPIC_OR_PARTITION
-                : Errors.INVALID_TOPIC_EXCEPTION;
+        return TopicNames.isValidName(name) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.INVALID_TOPIC_EXCEPTION;
     }
 
     private static @Nullable Topic findTopic(MetadataImage image, MetadataRequestTopic topic) {

@@ -2,6 +2,7 @@ package io.tierlog.server.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
@@ -73,7 +74,7 @@ final class ProduceCodec {
         List<PartitionAppend> appends = new ArrayList<>(1);
         for (int topicCount = readArrayLength(frame, flexible); topicCount > 0; topicCount--) {
             TopicKey topic = version >= FIRST_TOPIC_ID_VERSION
-                    ? new TopicKey(null, new UUID(frame.readLong(), frame.readLong()))
+                    ? new TopicKey(null, IdCodec.readId(frame))
                     : new TopicKey(frame.readString(readNameLength(frame, flexible), StandardCharsets.UTF_8), null);
             int partitionCount = readArrayLength(frame, flexible);
             if (partitionCount > MetadataLimits.MAX_PARTITION_COUNT - appends.size()) {

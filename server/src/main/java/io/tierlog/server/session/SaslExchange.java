@@ -2,6 +2,7 @@ package io.tierlog.server.session;
 
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.metadata.access.ScramAlgorithm;
 import java.nio.charset.StandardCharsets;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,6 @@ public interface SaslExchange {
     /** Returns the exchange of RFC 5802. */
     static SaslExchange createScram(AccessPolicy policy, AccessControl access, ScramMechanism mechanism) {
         return new ScramExchange(
-                AccessPolicy.createFormatter(mechanism), userName -> policy.getCredential(access, userName, mechanism));
+                new ScramAlgorithm(mechanism), userName -> policy.getCredential(access, userName, mechanism));
     }
 }

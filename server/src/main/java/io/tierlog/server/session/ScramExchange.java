@@ -1,5 +1,6 @@
 package io.tierlog.server.session;
 
+import io.tierlog.metadata.access.ScramAlgorithm;
 import io.tierlog.metadata.access.ScramCredential;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -8,7 +9,6 @@ import java.util.Base64;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +31,12 @@ final class ScramExchange implements SaslExchange {
             String nonce,
             String transcript) {}
 
-    private final ScramFormatter formatter;
+    private final ScramAlgorithm algorithm;
     private final Function<String, ScramCredential> credentials;
     private @Nullable Challenge challenge;
 
-    ScramExchange(ScramFormatter formatter, Function<String, ScramCredential> credentials) {
-        this.formatter = formatter;
+    ScramExchange(ScramAlgorithm algorithm, Function<String, ScramCredential> credentials) {
+        this.algorithm = algorithm;
         this.credentials = credentials;
     }
 
@@ -67,9 +67,9 @@ final class ScramExchange implements SaslExchange {
         if (usesDelegationToken || (authorizationName != null && !authorizationName.equals(message.group("name")))) {
             return null;
         }
-        String userName = ScramFormatter.username(message.group("name"));
+        String userName = ScramAlgorithm.decodeUserName(message.group("name"));
         ScramCredential credential = credentials.apply(userName);
-        String nonce = message.group("nonce") + formatter.secureRandomString();
+        String nonce = message.group("nonce") + algorithm.generateNonce();
         String response = "r=%s,s=%s,i=%s".formatted(nonce, credential.salt(), credential.iterationCount());
         challenge = new Challenge(
                 userName,
@@ -95,12 +95,13 @@ final class ScramExchange implements SaslExchange {
         Base64.Decoder decoder = Base64.getDecoder();
         byte[] transcript = encodeText(expected.transcript() + "," + message.group("signed"));
         byte[] storedKey = decoder.decode(expected.credential().storedKey());
-        byte[] clientKey =
-                ScramFormatter.xor(decoder.decode(message.group("proof")), formatter.hmac(storedKey, transcript));
-        if (!MessageDigest.isEqual(formatter.storedKey(clientKey), storedKey)) {
+        byte[] provenKey = algorithm.recoverStoredKey(
+                decoder.decode(message.group("proof")), algorithm.computeHmac(storedKey, transcript));
+        if (!MessageDigest.isEqual(provenKey, storedKey)) {
             return null;
         }
-        byte[] signature = formatter.hmac(decoder.decode(expected.credential().serverKey()), transcript);
+        byte[] signature =
+                algorithm.computeHmac(decoder.decode(expected.credential().serverKey()), transcript);
         return new Step(encodeText("v=" + Base64.getEncoder().encodeToString(signature)), expected.userName());
     }
 

@@ -103,7 +103,14 @@ final class HealthCheck {
                     "Check its process and its log, and start it again; an empty data directory is allowed."));
             return;
         }
-        TieringStatus tiering = usage.tiering();
+        checkDamagedObjects(name, usage.tiering());
+        checkDiskPressure(name, usage.tiering());
+        checkStore(name, usage.tiering());
+        checkUploadLag(name, usage);
+        checkDamagedSegments(name, usage);
+    }
+
+    private void checkDamagedObjects(String name, TieringStatus tiering) {
         if (!tiering.damagedObjects().isEmpty()) {
             problems.add(
                     new Problem(
@@ -114,6 +121,9 @@ final class HealthCheck {
                                             tiering.damagedObjects().getFirst()),
                             "The scrubber repairs them from local copies, and logs why it cannot. Then run 'tierlog verify', and restore the objects in the bucket."));
         }
+    }
+
+    private void checkDiskPressure(String name, TieringStatus tiering) {
         if (tiering.diskPressure() >= DISK_PRESSURE_THRESHOLD) {
             problems.add(
                     new Problem(
@@ -124,24 +134,33 @@ final class HealthCheck {
                                             Units.formatBytes(tiering.capacityBytes())),
                             "Restore the uploads, or add disk space. Producers are throttled, then refused, until the backlog drains."));
         }
+    }
+
+    private void checkStore(String name, TieringStatus tiering) {
         if (tiering.storeFailing()) {
             problems.add(new Problem(
                     name + " cannot use the store: " + tiering.lastStoreError(),
                     "Requests are retried. If this lasts, check the store, the network and the broker's credentials."));
         }
+    }
+
+    private void checkUploadLag(String name, Usage usage) {
         if (usage.uploadLagMs() >= UPLOAD_LAG_THRESHOLD_MS) {
             problems.add(new Problem(
                     "%s is %s behind with uploads (%s)%s"
                             .formatted(
                                     name,
                                     Units.formatDuration(usage.uploadLagMs()),
-                                    Units.formatBytes(tiering.backlogBytes()),
+                                    Units.formatBytes(usage.tiering().backlogBytes()),
                                     usage.timeUntilFullMs() < 0
                                             ? ""
                                             : ", and its disk is full in "
                                                     + Units.formatDuration(usage.timeUntilFullMs())),
                     "Check the store's errors and bandwidth. Nothing is deleted before its upload."));
         }
+    }
+
+    private void checkDamagedSegments(String name, Usage usage) {
         if (usage.damagedSegmentCount() > 0) {
             problems.add(
                     new Problem(

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.Decoder;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ public record DirectoryMetadata(
                 content,
                 path,
                 input -> new DirectoryMetadata(
-                        new UUID(input.readLong(), input.readLong()),
+                        IdCodec.readId(input),
                         input.readBoolean(),
                         input.readLong(),
                         input.readInt(),
@@ -35,7 +36,7 @@ public record DirectoryMetadata(
 
     byte[] encodeFile() {
         ByteBuf output = Unpooled.buffer();
-        output.writeLong(directoryId.getMostSignificantBits()).writeLong(directoryId.getLeastSignificantBits());
+        IdCodec.writeId(output, directoryId);
         output.writeBoolean(isDamaged).writeLong(walId);
         output.writeInt(shardCount).writeInt(tailCacheBytes).writeInt(walFileBytes);
         return FORMAT.encode(ByteBufUtil.getBytes(output));

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.segment.SegmentSummary;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ sealed interface LogChange {
     static byte[] encodeChange(int logId, LogChange change) {
         ByteBuf output = Unpooled.buffer(32).writeInt(logId);
         switch (change) {
-            case Create(PartitionId partitionId) -> LogState.writePartitionId(output.writeByte(1), partitionId);
+            case Create(PartitionId partitionId) -> IdCodec.writePartitionId(output.writeByte(1), partitionId);
             case Marker(int epoch) -> output.writeByte(2).writeInt(epoch);
             case CloseSegment() -> output.writeByte(3);
             case Truncate truncate -> {
@@ -56,7 +57,7 @@ sealed interface LogChange {
     static LogChange readFrom(ByteBuf input) throws CorruptDataException {
         byte type = input.readByte();
         return switch (type) {
-            case 1 -> new Create(LogState.readPartitionId(input));
+            case 1 -> new Create(IdCodec.readPartitionId(input));
             case 2 -> new Marker(input.readInt());
             case 3 -> new CloseSegment();
             case 4 -> new Truncate(readPosition(input), input.readBoolean() ? SegmentSummary.readFrom(input) : null);

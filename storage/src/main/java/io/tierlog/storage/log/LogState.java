@@ -6,13 +6,13 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
+import io.tierlog.common.format.IdCodec;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.segment.SegmentFile;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ public final class LogState {
     }
 
     static LogState readFrom(ByteBuf input, Path logsDirectory) throws CorruptDataException {
-        LogState state = new LogState(readPartitionId(input), logsDirectory);
+        LogState state = new LogState(IdCodec.readPartitionId(input), logsDirectory);
         state.endOffset = input.readLong();
         state.highWatermark = input.readLong();
         List<EpochStart> epochs = new ArrayList<>();
@@ -54,15 +54,6 @@ public final class LogState {
         return state;
     }
 
-    static PartitionId readPartitionId(ByteBuf input) {
-        return new PartitionId(new UUID(input.readLong(), input.readLong()), input.readInt());
-    }
-
-    static void writePartitionId(ByteBuf output, PartitionId partitionId) {
-        output.writeLong(partitionId.topicId().getMostSignificantBits());
-        output.writeLong(partitionId.topicId().getLeastSignificantBits()).writeInt(partitionId.index());
-    }
-
     public PartitionId getPartitionId() {
         return partitionId;
     }
@@ -72,7 +63,7 @@ public final class LogState {
     }
 
     void writeTo(ByteBuf output) {
-        writePartitionId(output, partitionId);
+        IdCodec.writePartitionId(output, partitionId);
         output.writeLong(endOffset).writeLong(highWatermark).writeInt(epochs.size());
         for (EpochStart epoch : epochs) {
             output.writeInt(epoch.epoch()).writeLong(epoch.startOffset());

@@ -26,10 +26,6 @@ final class TailIndex {
         unflushedCount++;
     }
 
-    int getEntryCount() {
-        return entryCount;
-    }
-
     long getPosition(int entry) {
         return entries[2 * entry];
     }

@@ -7,7 +7,6 @@ import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.health.StoreHealth;
-import java.time.Duration;
 
 /** What all parts of one broker's tiering share. Every member is thread-safe. */
 public record TieringContext(
@@ -23,6 +22,6 @@ public record TieringContext(
 
     /** Returns the backoff for retries of store calls and controller requests. */
     public Backoff createBackoff() {
-        return new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2), environment.random());
+        return Backoff.createForStoreCalls(environment.random());
     }
 }
