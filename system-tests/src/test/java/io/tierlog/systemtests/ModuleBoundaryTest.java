@@ -1,15 +1,33 @@
 package io.tierlog.systemtests;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.conditions.ArchConditions.accessTargetWhere;
+import static com.tngtech.archunit.lang.conditions.ArchConditions.dependOnClassesThat;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchCondition;
+import io.tierlog.controller.ControllerProcess;
 import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class ModuleBoundaryTest {
@@ -37,8 +55,32 @@ class ModuleBoundaryTest {
         "io.tierlog.tiering..",
         "io.tierlog.coordinator..",
         "io.tierlog.broker..",
+        "io.tierlog.controller",
         "io.tierlog.controller.bucket.."
     };
+
+    private static final ArchCondition<JavaClass> NONDETERMINISTIC_ACCESS = dependOnClassesThat(resideInAnyPackage(
+                            "io.tierlog.common.system..",
+                            "io.tierlog.objectstore.s3..",
+                            "software.amazon..",
+                            "org.apache.ratis..",
+                            "io.netty.channel..",
+                            "java.nio.channels..")
+                    .or(belongToAnyOf(
+                            Files.class,
+                            Executors.class,
+                            ForkJoinPool.class,
+                            Thread.class,
+                            Random.class,
+                            SecureRandom.class,
+                            SplittableRandom.class,
+                            ThreadLocalRandom.class)))
+            .or(accessTargetWhere(matchAccess(System.class, "nanoTime|currentTimeMillis")
+                    .or(matchAccess(Instant.class, "now"))
+                    .or(matchAccess(UUID.class, "randomUUID"))
+                    .or(matchAccess(Math.class, "random"))
+                    .or(matchAccess(
+                            CompletableFuture.class, "get|join|orTimeout|completeOnTimeout|delayedExecutor|.*Async"))));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -80,24 +122,63 @@ class ModuleBoundaryTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(PROTOCOL_LOGIC)
-                .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage(
-                        "io.tierlog.common.system..",
-                        "io.tierlog.objectstore.s3..",
-                        "software.amazon..",
-                        "org.apache.ratis..",
-                        "io.netty.channel..",
-                        "java.nio.channels..")
-                .orShould()
-                .dependOnClassesThat()
-                .belongToAnyOf(Files.class, Executors.class, Random.class)
-                .orShould()
-                .callMethod(System.class, "nanoTime")
-                .orShould()
-                .callMethod(System.class, "currentTimeMillis")
-                .orShould()
-                .callMethod(UUID.class, "randomUUID")
+                .and()
+                .doNotBelongToAnyOf(ControllerProcess.class)
+                .should(NONDETERMINISTIC_ACCESS)
                 .check(CLASSES);
+    }
+
+    @Test
+    void detectsEveryKindOfNondeterministicAccess() {
+        assertThat(Violations.class.getDeclaredClasses())
+                .isNotEmpty()
+                .allSatisfy(type -> assertThat(noClasses()
+                                .should(NONDETERMINISTIC_ACCESS)
+                                .evaluate(new ClassFileImporter().importClasses(type))
+                                .hasViolation())
+                        .as(type.getSimpleName())
+                        .isTrue());
+    }
+
+    private static DescribedPredicate<JavaAccess<?>> matchAccess(Class<?> owner, String namePattern) {
+        return DescribedPredicate.describe(
+                owner.getSimpleName() + "." + namePattern,
+                access -> access.getTargetOwner().isEquivalentTo(owner)
+                        && access.getName().matches(namePattern));
+    }
+
+    /** Each class makes one forbidden access. None of them runs. */
+    private interface Violations {
+        final class CurrentThread {
+            final Object value = Thread.currentThread();
+        }
+
+        final class WallClock {
+            final Object value = Instant.now();
+        }
+
+        final class ClockReference {
+            final LongSupplier value = System::nanoTime;
+        }
+
+        final class LocalRandom {
+            final int value = ThreadLocalRandom.current().nextInt();
+        }
+
+        final class UnseededRandom {
+            final Object value = new SplittableRandom();
+        }
+
+        final class BlockingJoin {
+            final Object value = new CompletableFuture<>().join();
+        }
+
+        final class RealTimeout {
+            final Object value = new CompletableFuture<>().orTimeout(1, TimeUnit.SECONDS);
+        }
+
+        final class CommonPool {
+            final Object value = CompletableFuture.supplyAsync(Object::new);
+        }
     }
 }
