@@ -56,7 +56,7 @@ final class FailureDetector {
         return sessionsByStartId.values();
     }
 
-    /** Forgets the sessions that ended long ago and whose processes are not registered. */
+    /** Removes the sessions that ended long ago and whose processes are not registered. */
     void removeObsoleteSessions(MetadataImage image) {
         long limitNanos = context.config().unavailabilityTimeout().toNanos();
         sessionsByStartId.values().removeIf(session -> {

@@ -4,7 +4,7 @@ import io.tierlog.common.io.Clock;
 import java.time.Duration;
 
 /**
- * Monotonic time without the periods in which this controller was paused or starved, so that they do not count as the
+ * Monotonic time without the periods in which this controller was paused or not scheduled, so that they do not count as the
  * silence of brokers. Owned by the controller's loop, which calls {@link #recordTick} every {@link #TICK_INTERVAL}.
  */
 final class RunningClock {

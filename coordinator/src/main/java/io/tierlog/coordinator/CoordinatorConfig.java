@@ -1,6 +1,6 @@
 package io.tierlog.coordinator;
 
-import io.tierlog.coordinator.log.Checkpointer;
+import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.membership.GroupConfig;
 import java.time.Duration;
 
@@ -11,11 +11,11 @@ import java.time.Duration;
  * @param maxPendingRequestCount the requests that may await a response from one partition; further ones must retry
  */
 public record CoordinatorConfig(
-        GroupConfig groups, Checkpointer.Policy checkpoints, int maxFragmentBytes, int maxPendingRequestCount) {
+        GroupConfig groups, GroupCheckpointer.Policy checkpoints, int maxFragmentBytes, int maxPendingRequestCount) {
     public static CoordinatorConfig createDefault() {
         return new CoordinatorConfig(
                 GroupConfig.createDefault(),
-                new Checkpointer.Policy(4 << 20, Duration.ofHours(1), 2_000),
+                new GroupCheckpointer.Policy(4 << 20, Duration.ofHours(1), 2_000),
                 512 << 10,
                 100_000);
     }
@@ -23,6 +23,9 @@ public record CoordinatorConfig(
     /** Returns settings with which a short simulation has fragmented entries and checkpoints of several entries. */
     public static CoordinatorConfig createTiny() {
         return new CoordinatorConfig(
-                GroupConfig.createDefault(), new Checkpointer.Policy(4 << 10, Duration.ofMinutes(1), 4), 256, 1_000);
+                GroupConfig.createDefault(),
+                new GroupCheckpointer.Policy(4 << 10, Duration.ofMinutes(1), 4),
+                256,
+                1_000);
     }
 }

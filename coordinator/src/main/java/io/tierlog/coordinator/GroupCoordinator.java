@@ -57,10 +57,10 @@ public final class GroupCoordinator {
             NodeEnvironment environment,
             CoordinatorConfig config,
             int brokerId,
-            List<? extends CoordinatorShard> shards) {
+            List<? extends CoordinatorHost> shards) {
         GroupCoordinator coordinator = new GroupCoordinator(brokerId);
         CoordinatorServices services = new CoordinatorServices(environment, config, brokerId);
-        for (CoordinatorShard shard : shards) {
+        for (CoordinatorHost shard : shards) {
             int shardIndex = coordinator.shardCoordinators.size();
             ShardCoordinator shardCoordinator = new ShardCoordinator(
                     services, shard, partitionId -> partitionId.getShardIndex(shards.size()) == shardIndex);

@@ -2,7 +2,7 @@ package io.tierlog.coordinator;
 
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.coordinator.log.Checkpointer;
+import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.log.LeadershipConfirmer;
 import io.tierlog.coordinator.log.LogChannel;
 import io.tierlog.coordinator.log.LogLoader;
@@ -39,11 +39,11 @@ final class LoadedPartition {
     private long nextRequestId;
 
     /** Null until the load has completed. */
-    private @Nullable Checkpointer checkpointer;
+    private @Nullable GroupCheckpointer checkpointer;
 
     LoadedPartition(
             CoordinatorServices services,
-            CoordinatorShard shard,
+            CoordinatorHost shard,
             OffsetsLog.Leadership leadership,
             Consumer<Throwable> failureHandler) {
         this.services = services;
@@ -65,7 +65,7 @@ final class LoadedPartition {
      */
     void loadGroups(boolean followsUnknownAppend, Runnable onLoaded) {
         LogLoader loader = new LogLoader(channel, table::replayRecord, loadedBytes -> {
-            checkpointer = new Checkpointer(
+            checkpointer = new GroupCheckpointer(
                     channel,
                     writer,
                     services.environment().clock(),

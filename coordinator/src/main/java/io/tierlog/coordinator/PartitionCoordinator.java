@@ -19,7 +19,7 @@ final class PartitionCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionCoordinator.class);
 
     private final CoordinatorServices services;
-    private final CoordinatorShard shard;
+    private final CoordinatorHost shard;
     private final OffsetsLog.Leadership leadership;
     private final Backoff backoff;
     private @Nullable LoadedPartition partition;
@@ -27,7 +27,7 @@ final class PartitionCoordinator {
     private boolean appendOutcomeUnknown;
     private boolean failureLogged;
 
-    PartitionCoordinator(CoordinatorServices services, CoordinatorShard shard, OffsetsLog.Leadership leadership) {
+    PartitionCoordinator(CoordinatorServices services, CoordinatorHost shard, OffsetsLog.Leadership leadership) {
         this.services = services;
         this.shard = shard;
         this.leadership = leadership;

@@ -14,11 +14,11 @@ import org.apache.kafka.common.protocol.Errors;
 /** Runs a coordinator for each partition of the offsets topic that this broker leads and this shard owns. Owned by the shard. */
 final class ShardCoordinator {
     private final CoordinatorServices services;
-    private final CoordinatorShard shard;
+    private final CoordinatorHost shard;
     private final Predicate<PartitionId> ownership;
     private final NavigableMap<PartitionId, PartitionCoordinator> coordinators = new TreeMap<>();
 
-    ShardCoordinator(CoordinatorServices services, CoordinatorShard shard, Predicate<PartitionId> ownership) {
+    ShardCoordinator(CoordinatorServices services, CoordinatorHost shard, Predicate<PartitionId> ownership) {
         this.services = services;
         this.shard = shard;
         this.ownership = ownership;

@@ -102,12 +102,12 @@ class ConsumerProtocolTest {
 
     @Test
     void removesMemberThatDoesNotRevokeInTime() {
-        Member stuck = new Member(null).exchangeHeartbeat();
+        Member stalledMember = new Member(null).exchangeHeartbeat();
         Member waiting = new Member(null).exchangeHeartbeat();
-        broker.await(stuck.sendHeartbeat(stuck.createRequest()));
+        broker.await(stalledMember.sendHeartbeat(stalledMember.createRequest()));
         broker.runFor(REBALANCE_TIMEOUT_MS);
         assertThat(waiting.exchangeHeartbeat().owned).hasSize(6);
-        assertThat(broker.awaitRefusal(stuck.sendHeartbeat(stuck.createRequest())))
+        assertThat(broker.awaitRefusal(stalledMember.sendHeartbeat(stalledMember.createRequest())))
                 .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     }
 

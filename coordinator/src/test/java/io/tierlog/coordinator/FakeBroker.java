@@ -33,7 +33,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.pcollections.TreePMap;
 
 /** A simulated broker with one shard, whose offsets topic has one partition in memory, and the coordinator on top of it. */
-final class FakeBroker implements CoordinatorShard {
+final class FakeBroker implements CoordinatorHost {
     static final String TOPIC = "events";
     private static final Duration LATENCY = Duration.ofMillis(1);
     private static final int BROKER_ID = 1;

@@ -135,21 +135,13 @@ final class FaultInjector {
         switch (kind) {
             case CRASH -> applyTemporarily(node::crash, broker::startBroker);
             case POWER_LOSS -> applyTemporarily(node::losePower, broker::startBroker);
-            case POWER_LOSS_IN_DISK_OPERATION ->
-                applyTemporarily(
-                        () -> node.losePowerAtDiskOperation(random.nextInt(1, 20), PowerLossMode.RANDOM), () -> {
-                            node.getDisk().cancelScheduledCrash();
-                            broker.startBroker();
-                        });
+            case POWER_LOSS_IN_DISK_OPERATION -> losePowerInDiskOperation(broker);
             case POWER_LOSS_EVERYWHERE ->
                 applyTemporarily(() -> simulation.getNodes().forEach(SimulatedNode::losePower), cluster::startAllNodes);
             case GRACEFUL_STOP -> stopGracefully(broker);
             case PAUSE -> applyTemporarily(node::pause, node::resume);
             case STALLED_DISK -> applyTemporarily(node::stallWorkers, node::resumeWorkers);
-            case SLOW_DISK ->
-                applyTemporarily(
-                        () -> node.setWorkerLatency(Duration.ofMillis(5), Duration.ofMillis(200)),
-                        () -> restoreDiskSpeed(node));
+            case SLOW_DISK -> increaseDiskLatency(node);
             case ERASED_DISK -> applyTemporarily(() -> diskFaults.eraseDisk(broker), broker::startBroker);
             case ROLLED_BACK_DISK -> applyTemporarily(() -> diskFaults.rollBackDisk(broker), broker::startBroker);
             case DAMAGED_SEGMENT -> diskFaults.damageSegment(broker, partitionId);
@@ -159,48 +151,74 @@ final class FaultInjector {
             case ISOLATION -> applyTemporarily(() -> network.isolate(node), network::healAll);
             case PARTITION ->
                 applyTemporarily(() -> network.partition(node, otherNode), () -> network.heal(node, otherNode));
-            case ONE_WAY_PARTITION ->
-                applyTemporarily(
-                        random.nextBoolean()
-                                ? () -> network.partitionOneWay(node, otherNode)
-                                : () -> network.partitionOneWay(otherNode, node),
-                        () -> network.heal(node, otherNode));
+            case ONE_WAY_PARTITION -> partitionOneWay(node, otherNode);
             case CONNECTION_RESET -> network.resetConnections(node, otherNode);
             case CLOCK_JUMP -> skewedNode.shiftWallClock(Duration.ofHours(random.nextInt(-10_000, 10_000)));
             case CONTROLLER_FAULT ->
                 applyTemporarily(cluster.getControllers()::injectRandomFault, cluster.getControllers()::clearFaults);
-            case STORE_OUTAGE ->
-                applyTemporarily(
-                        () -> simulation.getObjectStore().setOutage(true),
-                        () -> simulation.getObjectStore().setOutage(false));
-            case STORE_ERRORS -> {
-                StoreFault fault = cluster.chooseElement(Arrays.stream(StoreFault.values())
-                        .filter(value -> value != StoreFault.NONE)
-                        .toList());
-                applyTemporarily(
-                        () -> simulation.getObjectStore().setFaultProbability(fault, 0.3),
-                        () -> simulation.getObjectStore().setFaultProbability(fault, 0));
-            }
+            case STORE_OUTAGE -> injectStoreOutage();
+            case STORE_ERRORS -> injectStoreErrors();
             case PREFERRED_ELECTION ->
                 cluster.sendToController(new ControllerRequest.ElectPreferredLeader(partitionId));
-            case REASSIGNMENT ->
-                cluster.sendToController(new ControllerRequest.ReassignPartition(
-                        partitionId, random.nextInt(4) == 0 ? null : chooseReplicas()));
-            case MIN_ISR_CHANGE ->
-                cluster.sendToController(new ControllerRequest.AlterTopicSettings(
-                        partitions.getFirst().topicId(),
-                        new TreeMap<>(Map.of("min.insync.replicas", random.nextInt(3) == 0 ? "3" : "2")),
-                        List.of(),
-                        false,
-                        false));
-            case DELETE_RECORDS ->
-                deleteRecords(cluster.chooseElement(partitions.stream()
-                        .filter(id -> id.topicId().equals(partitions.getFirst().topicId()))
-                        .toList()));
+            case REASSIGNMENT -> reassignPartition(partitionId);
+            case MIN_ISR_CHANGE -> changeMinIsrSize();
+            case DELETE_RECORDS -> deleteRecords();
             case FLUSH ->
                 cluster.callLeader(
                         partitionId, service -> service.flushPartition(partitionId, random.nextInt(3) == 0, 2_000));
         }
+    }
+
+    private void losePowerInDiskOperation(SimulatedBroker broker) {
+        SimulatedNode node = broker.getNode();
+        applyTemporarily(() -> node.losePowerAtDiskOperation(random.nextInt(1, 20), PowerLossMode.RANDOM), () -> {
+            node.getDisk().cancelScheduledCrash();
+            broker.startBroker();
+        });
+    }
+
+    private void increaseDiskLatency(SimulatedNode node) {
+        applyTemporarily(
+                () -> node.setWorkerLatency(Duration.ofMillis(5), Duration.ofMillis(200)),
+                () -> restoreDiskSpeed(node));
+    }
+
+    private void partitionOneWay(SimulatedNode node, SimulatedNode otherNode) {
+        SimulatedNetwork network = simulation.getNetwork();
+        applyTemporarily(
+                random.nextBoolean()
+                        ? () -> network.partitionOneWay(node, otherNode)
+                        : () -> network.partitionOneWay(otherNode, node),
+                () -> network.heal(node, otherNode));
+    }
+
+    private void injectStoreOutage() {
+        applyTemporarily(
+                () -> simulation.getObjectStore().setOutage(true),
+                () -> simulation.getObjectStore().setOutage(false));
+    }
+
+    private void injectStoreErrors() {
+        StoreFault fault = cluster.chooseElement(Arrays.stream(StoreFault.values())
+                .filter(value -> value != StoreFault.NONE)
+                .toList());
+        applyTemporarily(
+                () -> simulation.getObjectStore().setFaultProbability(fault, 0.3),
+                () -> simulation.getObjectStore().setFaultProbability(fault, 0));
+    }
+
+    private void reassignPartition(PartitionId partitionId) {
+        cluster.sendToController(
+                new ControllerRequest.ReassignPartition(partitionId, random.nextInt(4) == 0 ? null : chooseReplicas()));
+    }
+
+    private void changeMinIsrSize() {
+        cluster.sendToController(new ControllerRequest.AlterTopicSettings(
+                partitions.getFirst().topicId(),
+                new TreeMap<>(Map.of("min.insync.replicas", random.nextInt(3) == 0 ? "3" : "2")),
+                List.of(),
+                false,
+                false));
     }
 
     private void stopGracefully(SimulatedBroker broker) {
@@ -223,7 +241,10 @@ final class FaultInjector {
         }
     }
 
-    private void deleteRecords(PartitionId partitionId) {
+    private void deleteRecords() {
+        PartitionId partitionId = cluster.chooseElement(partitions.stream()
+                .filter(id -> id.topicId().equals(partitions.getFirst().topicId()))
+                .toList());
         PartitionHistory history = checker.getHistory(partitionId);
         long offset = random.nextLong(history.getReportedLatestOffset() + 1);
         long earliestOffset = history.getReportedEarliestOffset();

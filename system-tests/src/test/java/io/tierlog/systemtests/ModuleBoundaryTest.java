@@ -148,6 +148,7 @@ class ModuleBoundaryTest {
     }
 
     /** Each class makes one forbidden access. None of them runs. */
+    @SuppressWarnings({"UnusedNestedClass", "UnusedVariable"}) // Only their bytecode is inspected.
     private interface Violations {
         final class CurrentThread {
             final Object value = Thread.currentThread();

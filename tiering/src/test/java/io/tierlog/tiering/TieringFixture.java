@@ -9,7 +9,7 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.metadata.decision.BrokerStart;
+import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.simulatedio.SimulatedObjectStore;

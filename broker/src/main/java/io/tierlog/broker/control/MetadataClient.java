@@ -6,7 +6,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.codec.MetadataCodec;
-import io.tierlog.metadata.decision.BrokerStart;
+import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.AppliedPosition;

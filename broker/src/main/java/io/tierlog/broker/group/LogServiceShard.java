@@ -8,7 +8,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.CoordinatorConfig;
-import io.tierlog.coordinator.CoordinatorShard;
+import io.tierlog.coordinator.CoordinatorHost;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
@@ -19,7 +19,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Gives the group coordinator access to the offsets topic through one shard's {@link LogService}. */
-public final class LogServiceShard implements CoordinatorShard {
+public final class LogServiceShard implements CoordinatorHost {
     private static final int TIMEOUT_MS = 5_000;
 
     /** Bounds the time for which replaying one read occupies the shard. */

@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "consume", description = "Print a topic's records, from either tier, up to its current end.")
@@ -29,12 +30,8 @@ import picocli.CommandLine.Option;
 public final class ConsumeCommand extends ClientCommand {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
-    @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The topic.")
-    String topic;
-
-    @Option(names = "--partition", paramLabel = "N", description = "Only this partition.")
-    @Nullable
-    Integer partitionIndex;
+    @Mixin
+    PartitionSelection selection;
 
     @Option(
             names = "--from",
@@ -88,7 +85,7 @@ public final class ConsumeCommand extends ClientCommand {
         try (Admin admin = createAdmin();
                 var consumer =
                         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-            List<TopicPartition> partitions = PartitionOffsets.listPartitions(admin, topic, partitionIndex);
+            List<TopicPartition> partitions = selection.listPartitions(admin);
             consumer.assign(partitions);
             position.resolveOffsets(admin, partitions).forEach(consumer::seek);
             if (group != null) {
@@ -118,7 +115,7 @@ public final class ConsumeCommand extends ClientCommand {
         while (printedCount < maxRecordCount && pauseFinishedPartitions(consumer, endOffsets)) {
             Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
             for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-                TopicPartition partition = new TopicPartition(topic, record.partition());
+                TopicPartition partition = new TopicPartition(selection.topic, record.partition());
                 if (printedCount < maxRecordCount && record.offset() < endOffsets.getOrDefault(partition, 0L)) {
                     printer.printRecord(record);
                     printedCount++;

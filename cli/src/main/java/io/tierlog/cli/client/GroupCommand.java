@@ -25,6 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -138,12 +139,8 @@ public final class GroupCommand {
         @Option(names = "--group", required = true, paramLabel = "NAME", description = "The group.")
         String group;
 
-        @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The topic.")
-        String topic;
-
-        @Option(names = "--partition", paramLabel = "N", description = "Only this partition.")
-        @Nullable
-        Integer partitionIndex;
+        @Mixin
+        PartitionSelection selection;
 
         @Option(
                 names = "--to",
@@ -164,17 +161,16 @@ public final class GroupCommand {
                 Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
                 Map<Integer, Long> offsets = new TreeMap<>();
                 TextTable table = new TextTable("PARTITION", "NEW OFFSET");
-                position.resolveOffsets(admin, PartitionOffsets.listPartitions(admin, topic, partitionIndex))
-                        .forEach((partition, offset) -> {
-                            commits.put(partition, new OffsetAndMetadata(offset));
-                            offsets.put(partition.partition(), offset);
-                            table.addRow(partition.partition(), offset);
-                        });
+                position.resolveOffsets(admin, selection.listPartitions(admin)).forEach((partition, offset) -> {
+                    commits.put(partition, new OffsetAndMetadata(offset));
+                    offsets.put(partition.partition(), offset);
+                    table.addRow(partition.partition(), offset);
+                });
                 if (!dryRun) {
                     commitOffsets(admin, commits);
                 }
                 printResult(
-                        new NewOffsets(group, topic, !dryRun, offsets),
+                        new NewOffsets(group, selection.topic, !dryRun, offsets),
                         table + (dryRun ? "Dry run: nothing was committed" : ""));
             }
         }

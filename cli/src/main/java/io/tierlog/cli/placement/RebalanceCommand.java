@@ -1,6 +1,5 @@
 package io.tierlog.cli.placement;
 
-import io.tierlog.metadata.placement.PlacementPlanner;
 import io.tierlog.server.operator.OperatorClient;
 import java.util.List;
 import picocli.CommandLine.Command;

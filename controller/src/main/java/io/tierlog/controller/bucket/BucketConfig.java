@@ -9,7 +9,7 @@ import java.util.List;
  * @param snapshotInterval the longest time for which a change stays out of the bucket, if it is not urgent
  * @param gracePeriod how long a deletion waits, so that running reads finish
  * @param abortedSweepDelays when an aborted key is deleted again after its first deletion, in ascending order
- * @param abortedFinalDelay when an aborted key is deleted for the last time, and forgotten
+ * @param abortedFinalDelay when an aborted key is deleted for the last time, and removed from the queue
  */
 public record BucketConfig(
         Duration snapshotInterval,

@@ -362,22 +362,22 @@ class RatisConsensusLogTest {
         startQuorum();
         appendEntries(5);
         waitUntilAllNodesAgree();
-        RaftTestNode forgetfulNode = nodes.get(1);
-        forgetfulNode.stop();
-        forgetfulNode.copyDiskTo(directory.resolve("copy"));
-        forgetfulNode.start();
+        RaftTestNode rolledBackNode = nodes.get(1);
+        rolledBackNode.stop();
+        rolledBackNode.copyDiskTo(directory.resolve("copy"));
+        rolledBackNode.start();
         waitUntilAllNodesVote();
         nodes.get(2).stop();
         appendEntries(10);
         nodes.get(0).stop();
-        forgetfulNode.stop();
+        rolledBackNode.stop();
         if (formatAgain) {
-            forgetfulNode.eraseDisk();
-            forgetfulNode.format();
+            rolledBackNode.eraseDisk();
+            rolledBackNode.format();
         } else {
-            forgetfulNode.restoreDiskFrom(directory.resolve("copy"));
+            rolledBackNode.restoreDiskFrom(directory.resolve("copy"));
         }
-        forgetfulNode.start();
+        rolledBackNode.start();
         nodes.get(2).start();
     }
 

@@ -21,7 +21,7 @@ final class TopicPattern {
     private static final Pattern REPETITION = Pattern.compile("(\\)|\\\\E)?\\{0*(\\d{1,9})(?:,0*(\\d{0,9}))?\\}");
 
     private final Pattern pattern;
-    private Set<String> examinedNames = Set.of();
+    private Set<String> evaluatedNames = Set.of();
     private Set<String> matchingNames = Set.of();
 
     TopicPattern(String regex) {
@@ -47,10 +47,10 @@ final class TopicPattern {
     /** Returns those of the immutable {@code topicNames} that match as a whole, except the offsets topic. */
     Set<String> findMatches(Set<String> topicNames) {
         matchingNames = topicNames.stream()
-                .filter(name -> examinedNames.contains(name) ? matchingNames.contains(name) : pattern.matches(name))
+                .filter(name -> evaluatedNames.contains(name) ? matchingNames.contains(name) : pattern.matches(name))
                 .filter(name -> !name.equals(Topic.OFFSETS_TOPIC_NAME))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        examinedNames = topicNames;
+        evaluatedNames = topicNames;
         return matchingNames;
     }
 

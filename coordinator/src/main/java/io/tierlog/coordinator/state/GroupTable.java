@@ -3,7 +3,7 @@ package io.tierlog.coordinator.state;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.classic.ClassicGroup;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
-import io.tierlog.coordinator.log.Checkpointer;
+import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.Membership;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * The groups of one partition of the offsets topic. A request changes this state at once and writes records that
  * reproduce the change; its response is held back until they are committed. Owned by the shard.
  */
-public final class GroupTable implements Checkpointer.Source {
+public final class GroupTable implements GroupCheckpointer.Source {
     private static final Logger LOG = LoggerFactory.getLogger(GroupTable.class);
 
     private final GroupContext context;

@@ -6,6 +6,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.rpc.BrokerStart;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package io.tierlog.metadata.wire;
 
-import io.tierlog.metadata.decision.BrokerStart;
+import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ public sealed interface BrokerMessage {
             long wallClockMs)
             implements BrokerMessage {}
 
-    /** A sign of life. With {@code stopping}, the broker asks to be relieved of leadership and ISR membership. */
+    /** Renews the session. With {@code stopping}, the broker asks to be removed from leadership and ISR membership. */
     record Heartbeat(long wallClockMs, boolean stopping) implements BrokerMessage {}
 
     /**

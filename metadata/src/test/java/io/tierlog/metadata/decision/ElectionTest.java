@@ -8,6 +8,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest.ElectPreferredLeader;
 import io.tierlog.metadata.rpc.ControllerRequest.RecoverPartition;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;

@@ -17,6 +17,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.codec.MetadataCodec;
+import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
 import io.tierlog.metadata.rpc.ControllerRequest.AlterPartition;

@@ -90,7 +90,7 @@ public final class InvariantChecker {
     /** Accepts the loss of the records above the remote end offset, after the destruction of every disk. */
     public void acceptTailLoss(PartitionId partitionId) {
         Observation observation = Objects.requireNonNull(observations.get(partitionId));
-        observation.history.forgetRecordsFrom(
+        observation.history.removeRecordsFrom(
                 cluster.getPartition(partitionId).remoteLog().endOffset());
     }
 

@@ -79,8 +79,8 @@ public final class PartitionHistory {
         return Collections.unmodifiableNavigableMap(recordIdsByOffset);
     }
 
-    /** Forgets the records from {@code offset} on, after the destruction of all their copies. Their offsets stay taken. */
-    public void forgetRecordsFrom(long offset) {
+    /** Removes the records from {@code offset} on, after the destruction of all their copies. Their offsets stay taken. */
+    public void removeRecordsFrom(long offset) {
         SortedMap<Long, Long> lostRecords = recordIdsByOffset.tailMap(offset);
         lostRecords.values().forEach(offsetsByRecordId::remove);
         lostRecordIdsByOffset.putAll(lostRecords);

@@ -104,7 +104,7 @@ public final class SimulatedQuorum {
 
     /** Elects a random member at once. The former leader learns of it within two seconds. */
     public void changeLeader() {
-        deposeLeader();
+        removeLeader();
         List<SimulatedConsensusLog> candidates = membersByNodeName.values().stream()
                 .filter(this::reachesMajority)
                 .toList();
@@ -163,7 +163,7 @@ public final class SimulatedQuorum {
         }
     }
 
-    private void deposeLeader() {
+    private void removeLeader() {
         SimulatedConsensusLog formerLeader = leader;
         long formerTerm = term;
         leader = null;

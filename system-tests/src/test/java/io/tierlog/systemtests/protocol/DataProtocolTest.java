@@ -362,11 +362,11 @@ class DataProtocolTest {
                 .singleElement()
                 .satisfies(partition -> assertThat(readValues(partition)).containsExactly("new"));
 
-        FetchRequestData forget = createIncrementalFetch(sessionId, 3)
+        FetchRequestData removalRequest = createIncrementalFetch(sessionId, 3)
                 .setForgottenTopicsData(List.of(new FetchRequestData.ForgottenTopic()
                         .setTopicId(topic.topicId())
                         .setPartitions(List.of(1))));
-        assertThat(listPartitions(consumer.call(forget, 13))).isEmpty();
+        assertThat(listPartitions(consumer.call(removalRequest, 13))).isEmpty();
 
         assertError(
                 consumer.<FetchResponseData>call(createIncrementalFetch(sessionId, 3), 13)

@@ -53,7 +53,7 @@ class DiskLossTest extends ScenarioFixture {
         traffic.produceRecords(PARTITION, 20);
         long lostEndOffset = history.getEndOffset(PARTITION);
         cluster.eraseNodes(view.listBrokers());
-        history.forgetRecordsFrom(PARTITION, remoteEndOffset);
+        history.removeRecordsFrom(PARTITION, remoteEndOffset);
         bucket.clearRules();
         cluster.startNodes();
 

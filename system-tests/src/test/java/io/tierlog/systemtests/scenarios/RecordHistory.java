@@ -66,8 +66,8 @@ final class RecordHistory {
         return deletableEndOffsets.getOrDefault(partition, 0L);
     }
 
-    /** Forgets the records from {@code offset} on, after the destruction of all their copies. */
-    synchronized void forgetRecordsFrom(TopicPartition partition, long offset) {
+    /** Removes the records from {@code offset} on, after the destruction of all their copies. */
+    synchronized void removeRecordsFrom(TopicPartition partition, long offset) {
         getIds(partition).tailMap(offset).clear();
     }
 

@@ -142,7 +142,7 @@ final class RecordingClients {
         while (endOffsets.entrySet().stream().anyMatch(end -> positions.get(end.getKey()) < end.getValue())) {
             Map<TopicPartition, Long> previousPositions = Map.copyOf(positions);
             pollRecords(consumer, positions);
-            // New records in a finished partition must not hide that another one is stuck.
+            // New records in a finished partition must not hide that another one is stalled.
             if (previousPositions.entrySet().stream()
                     .anyMatch(previous -> previous.getValue()
                             < Math.min(positions.get(previous.getKey()), endOffsets.get(previous.getKey())))) {

@@ -64,25 +64,25 @@ class UploaderChangeScenariosTest extends ScenarioFixture {
     @Test
     void scenario10ZombieLeader() throws Exception {
         startWithTopic(1, Map.of());
-        NodeName zombie = view.findLeader(PARTITION);
-        int zombieEpoch = view.describePartition(PARTITION).leaderEpoch();
-        bucket.setRules(BucketView.createDelayRule().withMethod("PUT").withUriPattern("_\\d{19}_" + zombieEpoch + "_"));
+        NodeName staleLeader = view.findLeader(PARTITION);
+        int staleEpoch = view.describePartition(PARTITION).leaderEpoch();
+        bucket.setRules(BucketView.createDelayRule().withMethod("PUT").withUriPattern("_\\d{19}_" + staleEpoch + "_"));
         traffic.produceRecords(PARTITION, 5 * SEGMENT_RECORD_COUNT);
         bucket.waitForFaults(Fault.LATENCY, 3);
-        view.pauseNodes(zombie);
+        view.pauseNodes(staleLeader);
         view.waitForPartition(
                 PARTITION,
                 "its successor's uploads",
                 state -> state.remoteEndOffset() == history.getEndOffset(PARTITION));
         Map<String, Long> referencedObjects = bucket.computeChecksums(bucket.listSegmentKeys(TOPIC));
-        assertThat(referencedObjects.keySet()).allMatch(key -> BucketView.getUploaderEpoch(key) > zombieEpoch);
+        assertThat(referencedObjects.keySet()).allMatch(key -> BucketView.getUploaderEpoch(key) > staleEpoch);
 
-        // The zombie's PUTs succeed now, and it reads their responses when it resumes.
+        // The stale leader's PUTs succeed now, and it reads their responses when it resumes.
         bucket.clearRules();
         waitUntil(
-                "the zombie's objects exist",
+                "the stale leader's objects exist",
                 () -> !bucket.listOverlappingKeys(TOPIC).isEmpty());
-        view.resumeNodes(zombie);
+        view.resumeNodes(staleLeader);
 
         bucket.waitForOrphanDeletion(TOPIC);
         verifyHistory();

@@ -1,9 +1,9 @@
-package io.tierlog.metadata.placement;
+package io.tierlog.cli.placement;
 
 import org.jspecify.annotations.Nullable;
 
 /** One broker as the planner sees it. */
-public record BrokerNode(int brokerId, @Nullable String rack, int shardCount, Availability availability) {
+record BrokerNode(int brokerId, @Nullable String rack, int shardCount, Availability availability) {
     /** What the planner may do with a broker. */
     public enum Availability {
         /** Gives and takes replicas. */

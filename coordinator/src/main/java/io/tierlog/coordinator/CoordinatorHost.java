@@ -5,7 +5,7 @@ import io.tierlog.coordinator.log.OffsetsLog;
 import io.tierlog.metadata.MetadataImage;
 
 /** One shard of the broker, as the coordinator uses it. Except for {@link #getEventLoop}, it is called on that shard. */
-public interface CoordinatorShard extends OffsetsLog {
+public interface CoordinatorHost extends OffsetsLog {
     EventLoop getEventLoop();
 
     MetadataImage getImage();

@@ -1,6 +1,6 @@
-package io.tierlog.metadata.placement;
+package io.tierlog.cli.placement;
 
-import io.tierlog.metadata.placement.BrokerNode.Availability;
+import io.tierlog.cli.placement.BrokerNode.Availability;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * Plans replica moves. It is deterministic, performs no I/O, and plans nothing more when it is given its own result. Rack
  * diversity outranks the peer limit, which outranks the balance. See {@code journal/rebalancing.md}.
  */
-public final class PlacementPlanner {
+final class PlacementPlanner {
     /** The number of peers above which a broker gains another only to correct a large imbalance. */
     static final int PEER_LIMIT = 12;
 
@@ -120,11 +120,11 @@ public final class PlacementPlanner {
                 .forEach(broker -> drainBroker(brokers.get(broker).brokerId()));
         restoreRackDiversity();
         do {
-            relieveBrokers(
+            reduceBrokerLoads(
                     assignment::getReplicaLoad, source -> moveBestReplica(source, REPLICA_TOLERANCE, PEER_LIMIT));
         } while (sortTargets(assignment::getReplicaLoad).stream()
                 .anyMatch(source -> moveBestReplica(source, 2 * REPLICA_TOLERANCE, EXTENDED_PEER_LIMIT)));
-        relieveBrokers(assignment::getLeaderLoad, this::moveBestLeadership);
+        reduceBrokerLoads(assignment::getLeaderLoad, this::moveBestLeadership);
     }
 
     private void restoreRackDiversity() {
@@ -140,7 +140,7 @@ public final class PlacementPlanner {
     }
 
     /** Calls {@code moveOne} for the most loaded broker until no broker has a move. Each move lowers the sum of squared loads. */
-    private void relieveBrokers(ToDoubleFunction<Integer> getLoad, IntPredicate moveOne) {
+    private void reduceBrokerLoads(ToDoubleFunction<Integer> getLoad, IntPredicate moveOne) {
         boolean hasMoved = true;
         while (hasMoved) {
             hasMoved = false;

@@ -1,4 +1,4 @@
-package io.tierlog.metadata.placement;
+package io.tierlog.cli.placement;
 
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,4 +1,4 @@
-package io.tierlog.metadata.decision;
+package io.tierlog.metadata.rpc;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;

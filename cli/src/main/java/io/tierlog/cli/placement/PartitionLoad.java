@@ -1,7 +1,7 @@
-package io.tierlog.metadata.placement;
+package io.tierlog.cli.placement;
 
 import io.tierlog.common.PartitionId;
 import java.util.List;
 
 /** The assignment of one partition, with the preferred leader first, and its recent ingest rate. */
-public record PartitionLoad(PartitionId partitionId, List<Integer> replicas, double bytesPerSecond) {}
+record PartitionLoad(PartitionId partitionId, List<Integer> replicas, double bytesPerSecond) {}

@@ -1,4 +1,4 @@
-package io.tierlog.metadata.placement;
+package io.tierlog.cli.placement;
 
 /**
  * The share of one broker in an assignment.
@@ -6,7 +6,7 @@ package io.tierlog.metadata.placement;
  * @param leaderCount the partitions of which it is the preferred leader
  * @param peerCount the brokers with which it shares a partition
  */
-public record BrokerLoad(
+record BrokerLoad(
         int brokerId,
         int replicaCount,
         int leaderCount,

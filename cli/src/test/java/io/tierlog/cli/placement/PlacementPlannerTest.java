@@ -1,15 +1,18 @@
-package io.tierlog.metadata.decision;
+package io.tierlog.cli.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.tierlog.cli.placement.BrokerNode.Availability;
+import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.placement.BrokerLoad;
-import io.tierlog.metadata.placement.BrokerNode;
-import io.tierlog.metadata.placement.BrokerNode.Availability;
-import io.tierlog.metadata.placement.PartitionLoad;
-import io.tierlog.metadata.placement.PlacementPlanner;
+import io.tierlog.metadata.decision.DecisionInputs;
+import io.tierlog.metadata.decision.EntryBuilder;
+import io.tierlog.metadata.decision.LogReports;
+import io.tierlog.metadata.rpc.BrokerStart;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -56,7 +60,7 @@ class PlacementPlannerTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void relievesTheBrokersOfAPartitionWithATenthOfTheLoad(long seed) {
+    void reducesTheLoadOfBrokersWhosePartitionHasATenthOfTheTotal(long seed) {
         List<PartitionLoad> partitions = createPartitions(seed, 0.1);
         PlacementPlanner planner = new PlacementPlanner(brokers, partitions);
 
@@ -209,14 +213,31 @@ class PlacementPlannerTest {
         double scale =
                 TOTAL_BYTES_PER_SECOND * (1 - hotShare) / Arrays.stream(rates).sum();
         int hotIndex = random.nextInt(PARTITION_COUNT);
-        Topic topic =
-                new TestCluster(BROKER_COUNT, PlacementPlannerTest::getRack).createTopic("events", PARTITION_COUNT, 3);
+        Topic topic = createTopic();
         return IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(index -> createPartition(
                         index,
                         topic.partitions().get(index).state().replicas(),
                         rates[index] * scale + (index == hotIndex ? hotShare * TOTAL_BYTES_PER_SECOND : 0)))
                 .toList();
+    }
+
+    /** Returns a topic with the replicas that the controller chooses. */
+    private static Topic createTopic() {
+        Random random = new Random(1);
+        EntryBuilder entry =
+                new EntryBuilder(MetadataImage.EMPTY, new DecisionInputs(random, _ -> true, new LogReports()));
+        entry.formatCluster(new UUID(7, 7), 1000);
+        for (int brokerId = 1; brokerId <= BROKER_COUNT; brokerId++) {
+            UUID directoryId = new UUID(random.nextLong(), random.nextLong());
+            UUID startId = new UUID(random.nextLong(), random.nextLong());
+            Endpoint address = new Endpoint("127.0.0.1", 9091 + brokerId);
+            entry.registerBroker(new BrokerStart(
+                    null, brokerId, startId, directoryId, address, address, getRack(brokerId), 1, false, List.of()));
+        }
+        entry.decideRequest(
+                new ControllerRequest.CreateTopic("events", PARTITION_COUNT, 3, List.of(), new TreeMap<>(), false));
+        return entry.getImage().getTopic("events");
     }
 
     private static PartitionLoad createPartition(int index, List<Integer> replicas, double bytesPerSecond) {

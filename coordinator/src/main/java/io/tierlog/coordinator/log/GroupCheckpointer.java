@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * what precedes them. An incomplete checkpoint is harmless. The deletion waits until the checkpoint is uploaded, so the
  * bucket alone always holds a complete state. Owned by the shard.
  */
-public final class Checkpointer {
+public final class GroupCheckpointer {
     /** The state to write. */
     public interface Source {
         List<String> listGroupIds();
@@ -42,7 +42,7 @@ public final class Checkpointer {
     private long dueWrittenBytes;
     private long dueNanos;
 
-    public Checkpointer(
+    public GroupCheckpointer(
             LogChannel channel, LogWriter writer, Clock clock, Policy policy, Source source, long loadedBytes) {
         this.channel = channel;
         this.writer = writer;

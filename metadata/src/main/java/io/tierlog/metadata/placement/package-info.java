@@ -1,4 +1,0 @@
-@NullMarked
-package io.tierlog.metadata.placement;
-
-import org.jspecify.annotations.NullMarked;
