@@ -64,7 +64,8 @@ public final class ProduceCommand extends ClientCommand {
         }
         printResult(
                 Map.of("recordCount", acknowledgedCount.get()),
-                "Wrote %d records to %s".formatted(acknowledgedCount.get(), topic));
+                "Wrote %d record%s to %s"
+                        .formatted(acknowledgedCount.get(), acknowledgedCount.get() == 1 ? "" : "s", topic));
     }
 
     private void sendLine(KafkaProducer<byte[], byte[]> producer, String line, long lineNumber) {

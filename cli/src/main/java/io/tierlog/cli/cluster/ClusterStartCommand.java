@@ -126,10 +126,8 @@ final class ClusterStartCommand extends BaseCommand {
                 && layout.listNodes(Kind.CONTROLLER).stream()
                         .noneMatch(name -> directory.getNode(name).hasData())) {
             throw new CommandException(
-                    "The data of every controller is erased. 'tierlog restore' rebuilds it from the bucket"
-                            + (layout.s3Endpoint() == null
-                                    ? "; start the local store first, with --node store."
-                                    : "."));
+                    "The data of every controller is erased. 'tierlog restore --directory %s' rebuilds it from the bucket."
+                            .formatted(path));
         }
         startNodes(directory, node == null ? layout.listNodes() : List.of(node), newCluster);
         printResult(

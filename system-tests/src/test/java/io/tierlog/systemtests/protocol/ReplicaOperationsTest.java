@@ -9,6 +9,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.server.BrokerProcess;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
@@ -210,6 +211,48 @@ class ReplicaOperationsTest {
         assertThat(clients.produceValues(PARTITION, List.of("resumed"))).containsExactly(gapEndOffset);
         assertThat(clients.readValues(PARTITION))
                 .isEqualTo(Stream.concat(VALUES.stream(), Stream.of("resumed")).toList());
+    }
+
+    @Test
+    void recoversAllReadOnlyPartitionsOfATopicOrTheCluster() throws Exception {
+        TestClients clients = cluster.start();
+        List<TopicPartition> partitions =
+                List.of(PARTITION, new TopicPartition(PARTITION.topic(), 1), new TopicPartition("other", 0));
+        clients.createTopic(new NewTopic(PARTITION.topic(), 2, (short) 3));
+        clients.createTopic(new NewTopic("other", 1, (short) 3));
+        for (TopicPartition partition : partitions) {
+            clients.produceValues(partition, List.of("lost"));
+        }
+        assertThat(recoverPartitions("--all").requireSuccess().parseJson()).isEmpty();
+
+        cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
+        cluster.startNodes();
+        for (TopicPartition partition : partitions) {
+            Conditions.waitUntil(
+                    partition + " is read-only",
+                    () -> clients.describePartition(partition).readOnly());
+        }
+        recoverPartitions("--topic", "other").requireExitCode(2);
+        recoverPartitions("--all", "--partition", "0").requireExitCode(2);
+        recoverPartitions("--all", "--topic", "unknown").requireExitCode(1);
+
+        assertThat(recoverPartitions("--all", "--topic", "other")
+                        .requireSuccess()
+                        .parseJson()
+                        .findValuesAsText("topic"))
+                .containsExactly("other");
+        assertThat(recoverPartitions("--all").requireSuccess().parseJson().findValuesAsText("topic"))
+                .containsExactly(PARTITION.topic(), PARTITION.topic());
+        for (TopicPartition partition : partitions) {
+            assertThat(clients.produceValues(partition, List.of("resumed")))
+                    .containsExactly(PartitionState.OFFSET_CEILING_DISTANCE);
+        }
+    }
+
+    private CommandResult recoverPartitions(String... options) throws Exception {
+        return cluster.runCommand(
+                Stream.concat(Stream.of("partition", "recover", "--accept-data-loss", "--json"), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     @Test
