@@ -61,16 +61,18 @@ class RandomFaultHistoryTest {
                 RECORDS_PER_SECOND,
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
                 seed);
-        RandomFaults faults = new RandomFaults(cluster, new TopicPartition(NAME_PREFIX + "-evicted", 0), seed);
+        RandomFaults faults;
         try (HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
+            faults = new RandomFaults(
+                    cluster, new TopicPartition(NAME_PREFIX + "-evicted", 0), seed, recorder::getTimeNanos);
             faults.injectFaults(Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
             recorder.finishRecording();
         }
 
         // A slow start prolongs the injected outage, during which no client can succeed.
-        CheckReport report = HistoryChecker.checkHistory(
-                file, HistoryChecker.DEFAULT_MAX_STALL.plus(faults.getExcessStartDuration()));
+        CheckReport report =
+                HistoryChecker.checkHistory(file, HistoryChecker.DEFAULT_MAX_STALL, faults.getSlowStartIntervals());
         System.out.println(report.formatText());
         assertThat(report.getViolationKinds()).as(report.formatText()).isEmpty();
         for (String counter : List.of(

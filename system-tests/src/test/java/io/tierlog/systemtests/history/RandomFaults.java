@@ -5,6 +5,7 @@ import io.tierlog.cli.cluster.NodeName.Kind;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.systemtests.harness.TestCluster;
+import io.tierlog.systemtests.history.checker.TimeInterval;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.common.TopicPartition;
@@ -46,9 +48,11 @@ final class RandomFaults {
     private final TestCluster cluster;
     private final TopicPartition busiestPartition;
     private final Random random;
-    private Duration excessStartDuration = Duration.ZERO;
+    private final LongSupplier historyClock;
+    private final List<TimeInterval> slowStartIntervals = new ArrayList<>();
 
-    RandomFaults(TestCluster cluster, TopicPartition busiestPartition, long seed) {
+    RandomFaults(TestCluster cluster, TopicPartition busiestPartition, long seed, LongSupplier historyClock) {
+        this.historyClock = historyClock;
         this.busiestPartition = busiestPartition;
         this.cluster = cluster;
         random = new Random(seed);
@@ -67,9 +71,9 @@ final class RandomFaults {
         waitForRecovery();
     }
 
-    /** Returns the total time by which starts of nodes have exceeded {@link #EXPECTED_START_DURATION}. */
-    Duration getExcessStartDuration() {
-        return excessStartDuration;
+    /** Returns the part of each start of nodes that exceeded {@link #EXPECTED_START_DURATION}. */
+    List<TimeInterval> getSlowStartIntervals() {
+        return slowStartIntervals;
     }
 
     private void injectFault(FaultKind kind, List<NodeName> brokers, List<NodeName> controllers) throws Exception {
@@ -139,11 +143,11 @@ final class RandomFaults {
     }
 
     private void startNodes(NodeName... nodes) throws Exception {
-        long startNanos = System.nanoTime();
+        long expectedEndNanos = historyClock.getAsLong() + EXPECTED_START_DURATION.toNanos();
         cluster.startNodes(nodes);
-        Duration excess = Duration.ofNanos(System.nanoTime() - startNanos).minus(EXPECTED_START_DURATION);
-        if (excess.isPositive()) {
-            excessStartDuration = excessStartDuration.plus(excess);
+        long endNanos = historyClock.getAsLong();
+        if (endNanos > expectedEndNanos) {
+            slowStartIntervals.add(new TimeInterval(expectedEndNanos, endNanos));
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Checks a history file against the promises. It reads nothing else, and uses no code of the product. */
@@ -25,8 +26,17 @@ public final class HistoryChecker {
 
     private HistoryChecker() {}
 
-    /** Reads {@code file} twice, because a read can be checked only when the outcome of every send is known. */
     public static CheckReport checkHistory(Path file, Duration maxStall) throws IOException {
+        return checkHistory(file, maxStall, List.of());
+    }
+
+    /**
+     * Reads {@code file} twice, because a read can be checked only when the outcome of every send is known.
+     *
+     * @param excludedIntervals disjoint intervals that do not count towards {@code maxStall}
+     */
+    public static CheckReport checkHistory(Path file, Duration maxStall, List<TimeInterval> excludedIntervals)
+            throws IOException {
         HistoryIndex index = new HistoryIndex();
         HistoryFile.readEvents(file, index::addEvent);
         if (!index.complete) {
@@ -36,7 +46,7 @@ public final class HistoryChecker {
         report.setStartTime(Instant.ofEpochMilli(index.startTimeMs));
         report.addCount("seconds of load", TimeUnit.NANOSECONDS.toSeconds(index.loadEndNanos));
         RecordCheck recordCheck = new RecordCheck(index, report);
-        ProgressCheck progressCheck = new ProgressCheck(index, report, maxStall);
+        ProgressCheck progressCheck = new ProgressCheck(index, report, maxStall, excludedIntervals);
         HistoryFile.readEvents(file, event -> {
             progressCheck.checkEvent(event);
             if (event instanceof Event.Read read) {

@@ -16,16 +16,18 @@ final class ProgressCheck {
     private final HistoryIndex index;
     private final CheckReport report;
     private final Duration maxStall;
+    private final List<TimeInterval> excludedIntervals;
     private final Map<Activity, Long> lastSuccessNanos = new LinkedHashMap<>();
     private final Map<Activity, Long> readEndOffsets = new HashMap<>();
     private final List<String> partitionNames;
 
     private record Activity(String kind, String client, String partition) {}
 
-    ProgressCheck(HistoryIndex index, CheckReport report, Duration maxStall) {
+    ProgressCheck(HistoryIndex index, CheckReport report, Duration maxStall, List<TimeInterval> excludedIntervals) {
         this.index = index;
         this.report = report;
         this.maxStall = maxStall;
+        this.excludedIntervals = excludedIntervals;
         partitionNames = index.partitions.stream()
                 .map(history -> history.partition.toString())
                 .toList();
@@ -105,7 +107,11 @@ final class ProgressCheck {
 
     private void recordSuccess(Activity activity, long timeNanos) {
         long previousNanos = lastSuccessNanos.getOrDefault(activity, 0L);
-        Duration stall = Duration.ofNanos(Math.min(timeNanos, index.loadEndNanos) - previousNanos);
+        TimeInterval interval = new TimeInterval(previousNanos, Math.min(timeNanos, index.loadEndNanos));
+        Duration stall = Duration.ofNanos(interval.endNanos() - interval.startNanos());
+        for (TimeInterval excludedInterval : excludedIntervals) {
+            stall = stall.minusNanos(excludedInterval.computeOverlapNanos(interval));
+        }
         lastSuccessNanos.put(activity, Math.max(previousNanos, timeNanos));
         report.updateMaximum("longest stall in ms: " + activity.kind(), stall.toMillis());
         if (stall.compareTo(maxStall) > 0) {

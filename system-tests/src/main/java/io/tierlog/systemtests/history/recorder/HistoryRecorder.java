@@ -72,6 +72,11 @@ public final class HistoryRecorder implements AutoCloseable {
         }
     }
 
+    /** Returns the current time on the clock of the history. */
+    public long getTimeNanos() {
+        return context.getTimeNanos();
+    }
+
     /** Ends the load, reads everything once more and completes the history. All faults must have ended. */
     public void finishRecording() throws IOException, InterruptedException {
         context.writeEvent(new Event.LoadEnd(context.getTimeNanos()));

@@ -54,6 +54,7 @@ class HistoryCheckerTest {
     Path directory;
 
     private final List<Event> events = new ArrayList<>();
+    private final List<TimeInterval> excludedIntervals = new ArrayList<>();
     private long timeNanos;
     private long retentionMs = NONE;
     private int nextRecordId;
@@ -370,6 +371,22 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void deductsAnExcludedIntervalInsideAStall() throws IOException {
+        excludedIntervals.add(new TimeInterval(timeNanos, timeNanos + 30 * SECOND_NANOS));
+        timeNanos += HistoryChecker.DEFAULT_MAX_STALL.toNanos();
+        assertViolations();
+    }
+
+    @Test
+    void deductsNoExcludedTimeOutsideAStall() throws IOException {
+        timeNanos += HistoryChecker.DEFAULT_MAX_STALL.toNanos();
+        // The longest stall lasts from 0 to the end of the load, 93.5 s. Only 1.5 s of the intervals lie inside it.
+        excludedIntervals.add(new TimeInterval(-60 * SECOND_NANOS, SECOND_NANOS));
+        excludedIntervals.add(new TimeInterval(timeNanos, timeNanos + 60 * SECOND_NANOS));
+        assertViolations(NO_PROGRESS);
+    }
+
+    @Test
     void detectsLiveConsumerThatStopsEarly() throws IOException {
         events.add(new Event.ClientStart("live", Role.LIVE_CONSUMER));
         addRead("live", 0, 0, 1);
@@ -470,6 +487,6 @@ class HistoryCheckerTest {
                 writer.writeEvent(event);
             }
         }
-        return HistoryChecker.checkHistory(file, HistoryChecker.DEFAULT_MAX_STALL);
+        return HistoryChecker.checkHistory(file, HistoryChecker.DEFAULT_MAX_STALL, excludedIntervals);
     }
 }
