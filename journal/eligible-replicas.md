@@ -45,3 +45,11 @@ its replica had left the ISR since, it was elected as "the only eligible replica
 with no gap reported. A restored partition now needs reports from enough surviving replicas to include a complete one (replicas
 minus `min.insync.replicas` plus one, and at least two). With fewer it is read-only until it is recovered. The price is that a
 single surviving disk does not save its tail, even if it happens to be complete: nothing can prove that it is.
+
+That count assumed that a committed record is on `min.insync.replicas` of the disks that the snapshot names. Following the disaster
+procedures one after the other showed the gap: after every broker was erased and then the controllers were restored, 15 read-only
+partitions without an upload resumed at offset 0, with no gap. The erased brokers had registered before the snapshot, so their new
+directories counted as survivors. For the same reason an erased replica and a lagging one could be elected before the only complete
+one started. The count now uses the number of replicas that the snapshot knows to be complete, if that is lower: with one, all replicas must
+report, and with none the partition stays read-only. Requiring a report from that one replica would resume more partitions, but needs
+another field in the partition's state. `RestorationTest` has the cases.
