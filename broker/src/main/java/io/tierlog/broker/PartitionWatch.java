@@ -165,20 +165,17 @@ final class PartitionWatch {
         if (range == null) {
             // An equal share of the response lets every cold partition of a wide fetch advance.
             int shareBytes = Math.max(
-                    round.getMaxBytes() / part.getWatchCount(), Math.min(MIN_COLD_READ_BYTES, round.getMaxBytes()));
-            PendingColdReads.Read read = shard.getColdReads()
-                    .getRead(
-                            part.getClientKey(),
-                            current,
-                            offset,
-                            Math.max(Math.min(position.maxBytes(), shareBytes), 1));
+                    round.getMaxBytes() / part.getRoundWatchCount(),
+                    Math.min(MIN_COLD_READ_BYTES, round.getMaxBytes()));
+            int readBytes = Math.max(Math.min(position.maxBytes(), shareBytes), 1);
+            PendingColdReads.Read read = shard.getColdReads().getRead(part.getClientKey(), current, offset, readBytes);
             round.markBacklogged();
             int sizeBytes = read.getSizeBytes(maxBytes);
             if (sizeBytes == 0) {
                 read.addWatch(this);
                 round.markAwaitingColdRead();
             } else if (round.reserveRecords(sizeBytes, position.maxBytes()) && round.takesRecords()) {
-                records = read.takeBatches(sizeBytes);
+                records = read.takeBatches(sizeBytes, readBytes);
             }
         } else if (round.reserveRecords(range.getSizeBytes(), position.maxBytes())) {
             if (range.getEndOffset() < log.getHighWatermark()) {

@@ -131,8 +131,11 @@ final class PendingColdReads {
             return sizeBytes;
         }
 
-        /** Ends a completed read and returns its first {@code sizeBytes}, which the caller releases. */
-        ByteBuf takeBatches(int sizeBytes) {
+        /**
+         * Ends a completed read and returns its first {@code sizeBytes}, which the caller releases. It may start to read
+         * the following {@code nextMaxBytes}.
+         */
+        ByteBuf takeBatches(int sizeBytes, int nextMaxBytes) {
             ByteBuf result = Objects.requireNonNull(batches);
             batches = null;
             removeRead();
@@ -140,13 +143,13 @@ final class PendingColdReads {
             // A short result is a look-up's, or the store is the limit. Reads that a fetch awaits need the memory
             // first.
             if (sizeBytes > Math.min(maxBytes, FULL_RESULT_BYTES) / 2 && budget.reservedBytes < budget.limitBytes / 4) {
-                startNextRead(result);
+                startNextRead(result, nextMaxBytes);
             }
             return result;
         }
 
         /** Reads what follows {@code takenBatches} while the client receives them, so that its next fetch need not wait. */
-        private void startNextRead(ByteBuf takenBatches) {
+        private void startNextRead(ByteBuf takenBatches, int nextMaxBytes) {
             long nextOffset = key.offset();
             for (int index = takenBatches.readerIndex();
                     index < takenBatches.writerIndex();
@@ -160,7 +163,7 @@ final class PendingColdReads {
                     && (replica.isReadOnlyLeader()
                             || nextOffset < log.getStartOffset()
                             || log.findTailRange(nextOffset, log.getHighWatermark(), 1) == null)) {
-                getRead(key.clientKey(), replica, nextOffset, maxBytes);
+                getRead(key.clientKey(), replica, nextOffset, nextMaxBytes);
             }
         }
 

@@ -21,6 +21,8 @@ final class SessionPart {
     /** Whether the session must be told of the next change; it is told at most once between two rounds. */
     private boolean armed;
 
+    private int roundWatchCount;
+
     SessionPart(Shard shard, String clientKey, Runnable changeListener) {
         this.shard = shard;
         this.clientKey = clientKey;
@@ -31,8 +33,9 @@ final class SessionPart {
         return clientKey;
     }
 
-    int getWatchCount() {
-        return watches.size();
+    /** Returns how many partitions the current round evaluates. Those at the end of their logs are not among them. */
+    int getRoundWatchCount() {
+        return roundWatchCount;
     }
 
     /** Applies {@code updates} and examines the changed partitions. Those that got records go last in the next round. */
@@ -40,7 +43,8 @@ final class SessionPart {
         armed = false;
         updates.forEach(this::applyUpdate);
         List<PartitionWatch> servedWatches = new ArrayList<>();
-        for (int remaining = changedWatches.size(); remaining > 0; remaining--) {
+        roundWatchCount = changedWatches.size();
+        for (int remaining = roundWatchCount; remaining > 0; remaining--) {
             PartitionWatch watch = changedWatches.removeFirst();
             long previousBytes = round.getRecordBytes();
             if (watch.evaluatePartition(round)) {

@@ -386,6 +386,33 @@ class DataProtocolTest {
     }
 
     @Test
+    void givesALaggingPartitionTheResponseBytesThatIdleOnesDoNotUse() throws Exception {
+        RawTopic wideTopic = RawTopic.create(clients, 64, Map.of("local.retention.ms", "1"));
+        for (int index = 0; index < 100; index++) {
+            wideTopic.produceBatch(leader, 0, createBatch("x".repeat(30_000)));
+        }
+        clients.flushAndEvict(wideTopic.name());
+
+        // An equal share for each of the 64 partitions is 64 KiB, or two batches.
+        int maxBytes = 4 << 20;
+        FetchRequestData request =
+                wideTopic.createFetch(0, IntStream.range(0, 64).toArray()).setSessionEpoch(0);
+        List<Integer> recordCounts = new ArrayList<>();
+        for (int offset = 0; offset < 100; offset += recordCounts.getLast()) {
+            FetchResponseData response = leader.call(request.setMaxBytes(maxBytes), 13);
+            recordCounts.add(listPartitions(response).stream()
+                    .mapToInt(partition -> readValues(partition).size())
+                    .sum());
+            request = wideTopic
+                    .createFetch(offset + recordCounts.getLast(), 0)
+                    .setSessionId(response.sessionId())
+                    .setSessionEpoch(request.sessionEpoch() + 1);
+        }
+
+        assertThat(recordCounts).anyMatch(recordCount -> recordCount > 4);
+    }
+
+    @Test
     void reportsAnUnknownSessionInEveryVersion() throws Exception {
         for (int version = 7; version <= ApiKeys.FETCH.latestVersion(); version++) {
             FetchResponseData response =

@@ -121,15 +121,15 @@ final class ColdExecutor {
         return result;
     }
 
-    /** Holds the permit until the delivery is paid for, so that the waiting happens in the fair queue. */
+    /** Holds the permit until the rate limit covers the delivery, so that the waiting happens in the fair queue. */
     private void releaseAfterDelivery(FairBudget.Permit permit, long deliveredBytes) {
         long nowNanos = context.getMonotonicNanos();
         deliveryRate = deliveryRate.addBytes(deliveredBytes, nowNanos);
         probeShards(nowNanos);
-        long debtNanos = Math.max(0, deliveredUntilNanos - nowNanos) + (long) (deliveredBytes * 1e9 / bytesPerSecond);
-        deliveredUntilNanos = nowNanos + debtNanos;
-        if (deliveredBytes > 0 && debtNanos > BURST_NANOS) {
-            loop.schedule(debtNanos - BURST_NANOS, permit::release);
+        long delayNanos = Math.max(0, deliveredUntilNanos - nowNanos) + (long) (deliveredBytes * 1e9 / bytesPerSecond);
+        deliveredUntilNanos = nowNanos + delayNanos;
+        if (deliveredBytes > 0 && delayNanos > BURST_NANOS) {
+            loop.schedule(delayNanos - BURST_NANOS, permit::release);
         } else {
             permit.release();
         }
