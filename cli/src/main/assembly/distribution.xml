@@ -7,6 +7,7 @@
       <outputDirectory/>
       <excludes>
         <exclude>bin/tierlog</exclude>
+        <exclude>bin/create-class-archive</exclude>
       </excludes>
     </fileSet>
     <fileSet>
@@ -23,6 +24,11 @@
   <files>
     <file>
       <source>src/main/distribution/bin/tierlog</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>src/main/distribution/bin/create-class-archive</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
