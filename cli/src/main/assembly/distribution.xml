@@ -7,7 +7,6 @@
       <outputDirectory/>
       <excludes>
         <exclude>bin/tierlog</exclude>
-        <exclude>bin/create-class-archive</exclude>
       </excludes>
     </fileSet>
     <fileSet>
@@ -24,11 +23,6 @@
   <files>
     <file>
       <source>src/main/distribution/bin/tierlog</source>
-      <outputDirectory>bin</outputDirectory>
-      <fileMode>0755</fileMode>
-    </file>
-    <file>
-      <source>src/main/distribution/bin/create-class-archive</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>

@@ -4,30 +4,21 @@ import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds command lines for child processes, and signals them. */
 public final class Processes {
-    /** The options with which {@code bin/tierlog} selects the class archive. */
-    private static final Pattern CLASS_ARCHIVE_OPTION =
-            Pattern.compile("-XX:SharedArchiveFile=.*|-XX:\\+VerifySharedSpaces|-Xlog:cds.*");
-
     private Processes() {}
 
-    /** Returns the command that runs {@code tierlog arguments} on this JVM's own runtime, class path and class archive. */
+    /** Returns the command that runs {@code tierlog arguments} on this JVM's own runtime and class path. */
     public static List<String> createTierlogCommand(List<String> jvmOptions, List<String> arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(CLASS_ARCHIVE_OPTION.asMatchPredicate())
-                .forEach(command::add);
         command.addAll(jvmOptions);
         command.add("-cp");
         command.add(Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
