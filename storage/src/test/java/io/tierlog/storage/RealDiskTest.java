@@ -11,6 +11,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.system.SystemEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,26 +19,38 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real threads, native memory and direct I/O, with several laps of the ring and restarts without a checkpoint. */
 @Timeout(120)
 class RealDiskTest {
-    private static final PartitionId PARTITION = new PartitionId(new UUID(1, 2), 0);
-    private static final int BATCHES_PER_RUN = 300;
+    private static final UUID TOPIC_ID = new UUID(1, 2);
+
+    private record LogWriter(
+            EventLoop loop,
+            LogStore store,
+            ReplicaLog log,
+            ByteBuf expectedBatches,
+            int maxValueBytes,
+            CompletableFuture<Void> synced) {}
 
     @TempDir
     Path directory;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final ByteBuf expected = Unpooled.buffer();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
-    @Test
-    void readsEverySyncedBatchAfterRestartsWithOtherShardCounts() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"1, 300, 12000", "40, 15, 400"})
+    void readsEverySyncedBatchAfterRestartsWithOtherShardCounts(int logCount, int batchCount, int maxValueBytes)
+            throws Exception {
+        List<ByteBuf> expectedLogs =
+                Stream.generate(Unpooled::buffer).limit(logCount).toList();
         for (int shardCount : new int[] {1, 1, 3, 2, 2}) {
             try (SystemEnvironment system = SystemEnvironment.create(fatalErrors::add)) {
                 NodeEnvironment environment = system.getEnvironment();
@@ -45,43 +58,55 @@ class RealDiskTest {
                 StorageConfig config = StorageConfig.createTiny(directory, shardCount, Duration.ofDays(1));
                 LocalStorage storage = DiskStorage.open(environment, config, Collections.nCopies(shardCount, loop));
                 assertThat(storage.isDamaged()).isFalse();
-                LogStore store = storage.getLogStore(PARTITION.getShardIndex(shardCount));
-                ReplicaLog log = callOnLoop(loop, () -> store.openLog(PARTITION));
-                assertThat(readLog(loop, log)).isEqualTo(expected);
+                List<LogWriter> writers = new ArrayList<>();
+                for (int index = 0; index < logCount; index++) {
+                    PartitionId partitionId = new PartitionId(TOPIC_ID, index);
+                    LogStore store = storage.getLogStore(partitionId.getShardIndex(shardCount));
+                    ReplicaLog log = callOnLoop(loop, () -> store.openLog(partitionId));
+                    assertThat(readLog(loop, log)).isEqualTo(expectedLogs.get(index));
+                    writers.add(new LogWriter(
+                            loop, store, log, expectedLogs.get(index), maxValueBytes, new CompletableFuture<>()));
+                }
 
-                CompletableFuture<Void> synced = new CompletableFuture<>();
-                loop.execute(() -> {
-                    log.appendMarker(log.getLastEpoch() + 1);
-                    appendBatches(store, log, log.getEndOffset() + BATCHES_PER_RUN, synced);
-                });
-                synced.get();
-                assertThat(readLog(loop, log)).isEqualTo(expected);
+                loop.execute(() -> writers.forEach(writer -> {
+                    writer.log().appendMarker(writer.log().getLastEpoch() + 1);
+                    appendBatches(writer, writer.log().getEndOffset() + batchCount);
+                }));
+                for (LogWriter writer : writers) {
+                    writer.synced().get();
+                }
+                // A read flushes its log. The last batches of the other logs stay only in the WAL.
+                assertThat(readLog(loop, writers.getFirst().log())).isEqualTo(expectedLogs.getFirst());
                 assertThat(fatalErrors).isEmpty();
             }
         }
     }
 
-    private void appendBatches(LogStore store, ReplicaLog log, long endOffset, CompletableFuture<Void> synced) {
-        while (log.getEndOffset() < endOffset) {
-            byte[] value = new byte[random.nextInt(12_000)];
-            random.nextBytes(value);
-            ByteBuf batch = TestBatches.createBatch(Compression.NONE, -1, -1, -1, value, 1);
-            if (!store.hasAppendCapacity(batch.readableBytes())) {
-                store.runWhenSpaceIsFreed(() -> appendBatches(store, log, endOffset, synced));
-                return;
-            }
-            if (random.nextInt(50) == 0) {
-                log.closeSegment();
-            }
-            RecordBatches.assignPosition(batch, 0, log.getEndOffset(), log.getLastEpoch());
-            log.appendAsLeader(batch);
-            expected.writeBytes(batch);
+    /** Appends one batch per task of the event loop, so that the batches of all logs alternate in the WAL. */
+    private void appendBatches(LogWriter writer, long endOffset) {
+        ReplicaLog log = writer.log();
+        byte[] value = new byte[random.nextInt(writer.maxValueBytes())];
+        random.nextBytes(value);
+        ByteBuf batch = TestBatches.createBatch(Compression.NONE, -1, -1, -1, value, 1);
+        if (!writer.store().hasAppendCapacity(batch.readableBytes())) {
+            writer.store().runWhenSpaceIsFreed(() -> appendBatches(writer, endOffset));
+            return;
+        }
+        if (random.nextInt(50) == 0) {
+            log.closeSegment();
+        }
+        RecordBatches.assignPosition(batch, 0, log.getEndOffset(), log.getLastEpoch());
+        log.appendAsLeader(batch);
+        writer.expectedBatches().writeBytes(batch);
+        if (log.getEndOffset() < endOffset) {
+            writer.loop().execute(() -> appendBatches(writer, endOffset));
+            return;
         }
         log.setListener(new ReplicaLog.Listener() {
             @Override
             public void onSynced() {
                 if (log.getSyncedPosition().endOffset() == endOffset) {
-                    synced.complete(null);
+                    writer.synced().complete(null);
                 }
             }
 

@@ -1,8 +1,15 @@
 package io.tierlog.storage.log;
 
+import io.tierlog.storage.segment.SegmentFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the changes of a shard's segment files in submission order, on its segment worker. Replay only collects them, and
@@ -10,7 +17,13 @@ import java.util.ArrayDeque;
  * event loop.
  */
 final class FileTaskQueue {
-    private record DeferredTask(StorageContext.DiskTask task, Runnable onCompletion) {}
+    /** The most writes that replay submits before it waits for them. */
+    static final int MAX_REPLAY_WRITES = 128;
+
+    private static final int REPLAY_THREAD_COUNT = 8;
+
+    /** @param file the only file that the task changes, or null if the task must run alone */
+    private record DeferredTask(@Nullable SegmentFile file, StorageContext.DiskTask task, Runnable onCompletion) {}
 
     private final StorageContext context;
     private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
@@ -22,26 +35,34 @@ final class FileTaskQueue {
 
     /** Runs {@code task} after all earlier ones, and then {@code onCompletion} on the event loop. */
     void submitTask(StorageContext.DiskTask task, Runnable onCompletion) {
+        submitWrite(null, task, onCompletion);
+    }
+
+    /** Like {@link #submitTask}, for a task that writes only {@code file}. Replay overlaps it with the writes of other files. */
+    void submitWrite(@Nullable SegmentFile file, StorageContext.DiskTask task, Runnable onCompletion) {
         if (!isPaused) {
             context.runOrStop(context.segmentWorker(), task, onCompletion);
         } else {
-            deferredTasks.add(new DeferredTask(task, onCompletion));
+            deferredTasks.add(new DeferredTask(file, task, onCompletion));
         }
     }
 
-    /** During replay: runs the oldest task on the calling thread, and returns whether there was one. */
-    boolean runDeferredTask() {
-        DeferredTask deferred = deferredTasks.poll();
-        if (deferred == null) {
-            return false;
+    /** During replay: runs the oldest tasks, waits for them, and returns whether there was one. */
+    boolean runDeferredTasks() {
+        List<DeferredTask> tasks = takeIndependentTasks();
+        int threadCount = Math.min(REPLAY_THREAD_COUNT, tasks.size());
+        List<Supplier<Boolean>> threadTasks = new ArrayList<>();
+        for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
+            List<DeferredTask> share = tasks.subList(
+                    threadIndex * tasks.size() / threadCount, (threadIndex + 1) * tasks.size() / threadCount);
+            threadTasks.add(() -> {
+                share.forEach(FileTaskQueue::runTask);
+                return true;
+            });
         }
-        try {
-            deferred.task().run();
-        } catch (IOException e) {
-            throw new UncheckedIOException("A segment write failed during recovery", e);
-        }
-        deferred.onCompletion().run();
-        return true;
+        context.environment().threads().runAll(threadTasks);
+        tasks.forEach(deferred -> deferred.onCompletion().run());
+        return !tasks.isEmpty();
     }
 
     /** Defers the tasks that are submitted from now on; earlier ones still run. */
@@ -53,5 +74,30 @@ final class FileTaskQueue {
         isPaused = false;
         deferredTasks.forEach(deferred -> submitTask(deferred.task(), deferred.onCompletion()));
         deferredTasks.clear();
+    }
+
+    /** Removes the oldest task and, if that is a write, the writes of other files that directly follow it. */
+    private List<DeferredTask> takeIndependentTasks() {
+        List<DeferredTask> tasks = new ArrayList<>();
+        Set<SegmentFile> files = new HashSet<>();
+        while (!deferredTasks.isEmpty() && tasks.size() < MAX_REPLAY_WRITES) {
+            SegmentFile file = deferredTasks.element().file();
+            if (file == null) {
+                return tasks.isEmpty() ? List.of(deferredTasks.remove()) : tasks;
+            }
+            if (!files.add(file)) {
+                break;
+            }
+            tasks.add(deferredTasks.remove());
+        }
+        return tasks;
+    }
+
+    private static void runTask(DeferredTask deferred) {
+        try {
+            deferred.task().run();
+        } catch (IOException e) {
+            throw new UncheckedIOException("A segment write failed during recovery", e);
+        }
     }
 }

@@ -66,12 +66,12 @@ final class SegmentFlusher {
         tasks.resumeTasks();
     }
 
-    /** During recovery: writes the batches below {@code position} on the calling thread. */
+    /** During recovery: writes the batches below {@code position}, and waits for that. */
     void writeBelow(long position) {
         flushBelow(position);
         boolean hasTasks = true;
         while (hasTasks && (position == Long.MAX_VALUE || getRetainedPosition() < position)) {
-            hasTasks = tasks.runDeferredTask();
+            hasTasks = tasks.runDeferredTasks();
         }
     }
 
@@ -120,7 +120,7 @@ final class SegmentFlusher {
      */
     void flushBelow(long position) {
         flushBelowPosition = Math.max(flushBelowPosition, position);
-        while (pendingPositions.size() < MAX_BACKGROUND_WRITES
+        while (pendingPositions.size() < (isStarted ? MAX_BACKGROUND_WRITES : FileTaskQueue.MAX_REPLAY_WRITES)
                 && (getFirstUnflushedPosition() < flushBelowPosition
                         || (isStarted && unflushedBytes > config.getMaxUnflushedBytes()))) {
             flushLog(unflushedLogs.getFirst());
@@ -177,7 +177,8 @@ final class SegmentFlusher {
         SegmentSummary summary = segment.submitted;
         boolean isReplayed = !isStarted;
         pendingPositions.add(positions.length == 0 ? Long.MAX_VALUE : positions[0]);
-        runInOrder(
+        tasks.submitWrite(
+                segment.file,
                 isLast ? () -> writer.writeLastBatches(write, summary) : () -> writer.writeBatches(write, isReplayed),
                 () -> {
                     segment.pendingWriteCount--;
