@@ -112,6 +112,36 @@ After the first run, `verify` found no damage in 5,255 segments and no unknown o
 The fault script twice skipped erasures without a failure: first its test for complete ISRs matched the text `0 under-replicated`, and
 then it discarded a success that followed a retry. Count the faults from the nodes' logs, not from the schedule.
 
+## Runs on the release
+
+The same machines and fault list, with TLS, SCRAM and ACLs. The nodes were installed from the release archive by the steps of
+[operations.md](../docs/operations.md#install) and [security.md](../docs/security.md), without systemd.
+
+| | `1361919` |
+|---|---|
+| Load; faults | 1,923 s; 1,880 s |
+| Power losses: all seven nodes, one node | 10, 21 |
+| Network partitions: two-way, one-way | 24, 17 |
+| Pauses; store outages; slow periods of the store | 11; 8; 9 |
+| Erased disks: brokers, controllers | 15, 10 |
+| Rolled-back disks: brokers, controllers | 4, 4 |
+| Disk faults that were drawn but skipped, because complete ISRs were not confirmed in time | 4 |
+| Leader epoch changes in the logs | 738 |
+| Records acknowledged with `acks=all` | 8,605,818 |
+| Records read; from the store | 97.3 million; 33.7 million |
+| Acknowledged commits | 249,140 |
+| `acks=1` records that were acknowledged and then truncated | 11,653 |
+| Refused calls without permission | 38,777 |
+| Longest stall: groups, every other client | 84 s, 22 s |
+| Segments that `verify` read; damaged ones; unknown objects | 5,493; 0; 0 |
+| Violations | 0 |
+
+Every stall over 40 s was in the KIP-848 group. In the longest, two members in a row closed while no coordinator was reachable, so
+neither could leave, and each kept its partitions for its 45 s session. A third would have exceeded the 90 s limit.
+
+After a power loss, Ratis sometimes warns that a snapshot has no MD5 file. That is harmless: it then computes the digest while it
+sends the snapshot, which also has a checksum of its own.
+
 ## Order of system calls
 
 `SyncBeforeAcknowledgementTest` attaches one `strace` to all three brokers. One tracer stops each thread while it prints the call, so

@@ -51,8 +51,11 @@ changes what a seed does, so each pass was a new sample.
 | 1 | 16,121 and 28,423 | The checker: retention dropped a recovery gap from the metadata while a correct response across it was in flight | It remembers every gap |
 | 2 (`519c52f`) | 1,173 | The reassignment away and back, above | A leader epoch starts when a replica is removed |
 | 3 (with that fix) | 56,817 | The checker: it ignored the high watermark of a leader that a reassignment had just removed | It reads every broker's |
+| 4 (`cf7dd55`) | None | | |
+| 5 (`10e2dbb`) | None | | |
 
-Each seed of passes 1 and 3 passes with its fix applied to the code on which it failed.
+Each seed of passes 1 and 3 passes with its fix applied to the code on which it failed. The VMs' logs of pass 4 ended before
+seeds 47,501 to 50,000, so those ran later, on the same commit.
 
 Both changes of the checker were reviewed separately. A broker that skips one offset after a gap fails the same 9 of 200 seeds with
 the remembered gaps as with the metadata's, each by a timeout. A removed leader's high watermark now raises the bound of what clients
