@@ -151,11 +151,6 @@ public final class LoadConfig {
         return this;
     }
 
-    public LoadConfig setKeyCount(int keyCount) {
-        this.keyCount = keyCount;
-        return this;
-    }
-
     public LoadConfig setSkew(double skew) {
         this.skew = skew;
         return this;
@@ -166,23 +161,8 @@ public final class LoadConfig {
         return this;
     }
 
-    public LoadConfig setIncompressible(boolean incompressible) {
-        this.incompressible = incompressible;
-        return this;
-    }
-
     public LoadConfig setCodec(String codec) {
         this.codec = codec;
-        return this;
-    }
-
-    public LoadConfig setConsumerSetCount(int consumerSetCount) {
-        this.consumerSetCount = consumerSetCount;
-        return this;
-    }
-
-    public LoadConfig setConsumerCount(int consumerCount) {
-        this.consumerCount = consumerCount;
         return this;
     }
 

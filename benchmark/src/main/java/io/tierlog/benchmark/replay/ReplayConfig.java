@@ -33,23 +33,8 @@ public final class ReplayConfig {
             description = "Each job looks up a random timestamp before each batch of records.")
     boolean lookups;
 
-    public ReplayConfig setJobCount(int jobCount) {
-        this.jobCount = jobCount;
-        return this;
-    }
-
     public ReplayConfig setPartitionCount(int partitionCount) {
         this.partitionCount = partitionCount;
-        return this;
-    }
-
-    public ReplayConfig setHistoryMegabytes(double historyMegabytes) {
-        this.historyMegabytes = historyMegabytes;
-        return this;
-    }
-
-    public ReplayConfig setJobMegabytesPerSecond(double jobMegabytesPerSecond) {
-        this.jobMegabytesPerSecond = jobMegabytesPerSecond;
         return this;
     }
 

@@ -18,6 +18,10 @@ public final class MethodConfig {
             description = "Measure each of these rates, in this order, before any search.")
     List<Double> rates = new ArrayList<>();
 
+    @Option(names = "--rates-seconds", description = "Measure each of --rates this long. Default: as long as any step.")
+    @Nullable
+    Integer listedRateSeconds;
+
     @Option(names = "--precision", description = "Relative resolution of the search. Default: ${DEFAULT-VALUE}.")
     double precision = 0.1;
 
@@ -58,13 +62,17 @@ public final class MethodConfig {
         return Objects.requireNonNullElse(durationSeconds, windowCount * windowSeconds);
     }
 
-    /** Returns how many passing windows make a rate pass. */
-    int getRequiredWindowCount() {
-        return getWindowCount() / 2 + 1;
+    int getStepSeconds(int stepIndex) {
+        return stepIndex < rates.size() && listedRateSeconds != null ? listedRateSeconds : getDurationSeconds();
     }
 
-    int getWindowCount() {
-        return Math.ceilDiv(getDurationSeconds(), windowSeconds);
+    /** Returns how many passing windows make a step pass. */
+    int getRequiredWindowCount(int stepSeconds) {
+        return getWindowCount(stepSeconds) / 2 + 1;
+    }
+
+    int getWindowCount(int stepSeconds) {
+        return Math.ceilDiv(stepSeconds, windowSeconds);
     }
 
     /** Throws {@link IllegalArgumentException} if a parameter is out of range. */
@@ -74,6 +82,7 @@ public final class MethodConfig {
         LoadConfig.requireRange("settle-seconds", settleSeconds, 0, 86_400);
         LoadConfig.requireRange("window-seconds", windowSeconds, 1, 86_400);
         LoadConfig.requireRange("duration-seconds", getDurationSeconds(), 1, 86_400);
+        LoadConfig.requireRange("rates-seconds", getStepSeconds(0), 1, 86_400);
         rates.forEach(rate -> LoadConfig.requireRange("rates", rate, 0.001, Double.POSITIVE_INFINITY));
         if (search && Double.isInfinite(load.getRate())) {
             throw new IllegalArgumentException("--search needs a finite --rate");

@@ -59,7 +59,8 @@ public final class WorkloadRunner {
                         generator,
                         replay,
                         rate.getAsDouble(),
-                        steps.isEmpty() ? method.warmUpSeconds : method.settleSeconds);
+                        steps.isEmpty() ? method.warmUpSeconds : method.settleSeconds,
+                        method.getStepSeconds(steps.size()));
                 steps.add(step);
                 LOG.info(
                         "{}: offeredRate={}, verdict={}, {}",
@@ -102,7 +103,8 @@ public final class WorkloadRunner {
         return search.recordOutcome(last.offeredRate(), last.getVerdict() == StepResult.Verdict.PASS);
     }
 
-    private StepResult runStep(LoadGenerator generator, ReplayLoad replay, double rate, int warmUpSeconds)
+    private StepResult runStep(
+            LoadGenerator generator, ReplayLoad replay, double rate, int warmUpSeconds, int stepSeconds)
             throws InterruptedException {
         Timeline timeline = generator.getTimeline();
         generator.setRate(rate);
@@ -113,9 +115,9 @@ public final class WorkloadRunner {
         int endSecond = startSecond;
         do {
             timeline.waitUntilSecond(++endSecond);
-        } while (endSecond < startSecond + method.getDurationSeconds()
+        } while (endSecond < startSecond + stepSeconds
                 && generator.getViolations().isEmpty()
-                && !(method.search && isDecided(timeline, rate, startSecond, endSecond)));
+                && !(method.search && isDecided(timeline, rate, startSecond, endSecond, stepSeconds)));
         ReplayResult replayResult = replay.getResult();
         Map<String, Double> clusterMetrics =
                 observer.endMeasurement(timeline.getResult(startSecond, endSecond, List.of()));
@@ -123,7 +125,7 @@ public final class WorkloadRunner {
         return new StepResult(
                 rate,
                 method.latencyLimitMs,
-                method.getRequiredWindowCount(),
+                method.getRequiredWindowCount(stepSeconds),
                 timeline.getLatencies(startSecond, endSecond, method.windowSeconds),
                 timeline.getResult(startSecond, endSecond, generator.getViolations()),
                 replayResult,
@@ -134,7 +136,7 @@ public final class WorkloadRunner {
      * Returns whether the remaining windows cannot change the verdict, or the cluster is overloaded. It sees only the
      * records delivered so far; the verdict itself is computed after the drain.
      */
-    private boolean isDecided(Timeline timeline, double rate, int startSecond, int currentSecond) {
+    private boolean isDecided(Timeline timeline, double rate, int startSecond, int currentSecond, int stepSeconds) {
         double recordsPerSecond = rate * loadConfig.getConsumerSetCount();
         int elapsedSeconds = currentSecond - startSecond;
         // Overload: less than half of the recently scheduled records were delivered at all.
@@ -150,7 +152,7 @@ public final class WorkloadRunner {
                         window.countAbove(method.latencyLimitMs) > 0.01 * recordsPerSecond * method.windowSeconds)
                 .count();
         boolean windowEnded = elapsedSeconds % method.windowSeconds == 0;
-        return failedCount > method.getWindowCount() - method.getRequiredWindowCount()
-                || (windowEnded && windows.size() - failedCount >= method.getRequiredWindowCount());
+        return failedCount > method.getWindowCount(stepSeconds) - method.getRequiredWindowCount(stepSeconds)
+                || (windowEnded && windows.size() - failedCount >= method.getRequiredWindowCount(stepSeconds));
     }
 }
