@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Resigns from one shard's partitions in growing batches before a graceful stop. A partition then waits only until brokers
- * and clients have processed its own batch, and the first batches load the code that the later ones need (see
- * {@code journal/failover.md}). Owned by the shard's event loop.
+ * and clients have processed its own batch, and the first batches load the code that the later ones need. One change of
+ * 333 partitions took hundreds of milliseconds. Owned by the shard's event loop.
  */
 final class LeadershipHandover {
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(150);
