@@ -175,7 +175,8 @@ final class IsrManager {
         if (subscription == null
                 || follower.getSyncedOffset() < 0
                 || isMember(follower)
-                || (follower.isRejoinDelayed() && hasMinimumSize())) {
+                || ((follower.isRejoinDelayed() || subscription.getStream().isInInitialCatchUp())
+                        && hasMinimumSize())) {
             return false;
         }
         BrokerRegistration registration = shard.getImage().getBroker(follower.getBrokerId());
