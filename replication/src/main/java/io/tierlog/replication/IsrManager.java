@@ -175,8 +175,7 @@ final class IsrManager {
         if (subscription == null
                 || follower.getSyncedOffset() < 0
                 || isMember(follower)
-                || ((follower.isRejoinDelayed() || subscription.getStream().isInInitialCatchUp())
-                        && hasMinimumSize())) {
+                || (follower.isRejoinDelayed() && hasMinimumSize())) {
             return false;
         }
         BrokerRegistration registration = shard.getImage().getBroker(follower.getBrokerId());

@@ -32,12 +32,6 @@ final class LeaderStream implements ConnectionHandler {
     private static final int KEEPALIVE_TICKS = 10;
     private static final int SILENT_TICKS = 7;
     private static final int TIMEOUT_TICKS = 100;
-    /** The age up to which a stream's follower may be a new process, which still compiles its code. */
-    private static final int WARM_UP_TICKS = 200;
-
-    /** A catch-up has ended after this time without a transfer. */
-    private static final int CATCH_UP_END_TICKS = 10;
-
     /** A high watermark waits this long for a frame with batches, since only reads from followers depend on it. */
     private static final Duration HIGH_WATERMARK_DELAY = Duration.ofMillis(5);
 
@@ -69,8 +63,6 @@ final class LeaderStream implements ConnectionHandler {
     private long answeredProbe;
     private float diskPressure;
     private int diskReadCount;
-    private long ageTicks;
-    private long catchUpEndTicks;
     private int ticksSinceReceive;
     private int ticksSinceSend;
     private boolean probeRequested;
@@ -101,19 +93,6 @@ final class LeaderStream implements ConnectionHandler {
         return diskPressure;
     }
 
-    /**
-     * Returns whether the follower has connected recently and is still copying older batches of some partitions. It would
-     * then delay the commits of the others. See journal/replay-rebuild.md.
-     */
-    boolean isInInitialCatchUp() {
-        return ageTicks < Math.min(catchUpEndTicks, WARM_UP_TICKS);
-    }
-
-    /** Notes a transfer that the tail cache could not serve. */
-    void recordCatchUp() {
-        catchUpEndTicks = ageTicks + CATCH_UP_END_TICKS;
-    }
-
     boolean isSilent() {
         return ticksSinceReceive >= SILENT_TICKS;
     }
@@ -140,7 +119,6 @@ final class LeaderStream implements ConnectionHandler {
     }
 
     void onTick() {
-        ageTicks++;
         if (++ticksSinceReceive >= TIMEOUT_TICKS) {
             closeStream();
         } else if (++ticksSinceSend >= KEEPALIVE_TICKS) {
@@ -184,7 +162,6 @@ final class LeaderStream implements ConnectionHandler {
     }
 
     void queueDiskRead(Subscription subscription) {
-        recordCatchUp();
         (subscription.isNeededForCommits() ? urgentDiskQueue : diskQueue).add(subscription);
     }
 

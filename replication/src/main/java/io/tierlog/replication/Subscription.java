@@ -264,7 +264,6 @@ final class Subscription {
             return;
         }
         resetting = true;
-        stream.recordCatchUp();
         LogPosition position = EpochHistory.findPositionAt(log.getEpochs(), leader.getResetOffset());
         context.loop()
                 .handleCompletion(
