@@ -104,7 +104,7 @@ The first replay run failed verification on one of 45 generators. Its rebuild to
 
 The second run kept 300 s, so that a slow consumer is still verified, and passed. It does not show the second change's gain, because
 there the producer fell behind. With 9,000 partitions the busiest one was again 57 s late, while the other generators overloaded the
-cluster, so **how fast a lagging live consumer catches up remains to be measured.** It gets at most one read of 4 MiB per fetch.
+cluster. The catch-up was then [measured and improved on one machine](replay-rebuild.md#a-lagging-live-consumer), but not again at this scale.
 
 The change of the test was reviewed separately, from the results of both runs. The verifier was the same, so the second run is as strict about
 loss. Its slowest record arrived after 25 s, so it did not need the longer retention. But it also measured 160 s instead of 300 s, and no live

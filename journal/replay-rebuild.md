@@ -34,10 +34,43 @@ The table starts with the interval after the one that holds the kill.
 
 So the roofline allows the target: the warm broker uses 57% of its two cores, and p99 is about 20 ms. For 25 s after the kill, all three
 brokers compile at normal priority, and each moved job starts again with small GETs (480 a second against 290). A record needs about six
-wake-ups, each of which can wait for another thread's time slice. Not tried: a lower priority for the compiler threads, a shorter
-`sched_runtime` for the live ones, and a JIT cache from a training run.
+wake-ups, each of which can wait for another thread's time slice.
 
 Wrong guess: safepoints that wait for threads at nice 10. Under replay, the pauses above 15 ms took at most 6 ms to reach.
+
+### Four more designs, none kept
+
+With short time slices for live threads and without the zeroing of pool chunks, the intervals were 73, 81, 30, 23, 40, 22, 19 and 25 ms. At a
+resolution of 2 s there are two peaks: 3 to 7 s after the kill, while the survivors compile and upload the segments that the new epochs closed,
+and 10 to 20 s after it, when the new JVM first joins ISRs or leads. These runs had 13 CPUs, beside 9 to 15 busy ones.
+
+| Design | Result |
+|---|---|
+| No deoptimization on new branches (`-XX:PerMethodTrapLimit=0`) | 63 and 52 ms in the first two intervals; the optimizing compiler still took 11 to 44% of a core |
+| The optimizing compiler at nice 6 | Peaks of 89 and 90 ms per 2 s; the shards still waited 12 to 33% of the time |
+| Cold reads yield at a shard delay of 2 ms instead of 5 | Peaks of 124 and 144 ms per 2 s, at the same replay rate |
+| A new follower stays outside sufficient ISRs while it copies (beef0de, removed in 14099ce) | The second peak moved 10 s later. Alternating runs: 49, 61, 23 and 63, 95, 35 ms with it; 55, 98, 73 and 105, 94, 101 without |
+
+The last row looks like a gain, but its largest differences lie in an interval that the change cannot affect, and the replay fell to 405 and
+459 MB/s in the runs without it, which points to the machine. It would keep partitions at two copies for up to 20 s longer, so it needs better evidence.
+
+## A lagging live consumer
+
+**Problem.** On [45 brokers](full-scale.md), a consumer that had fallen out of the tail cache in one partition never caught up. Besides the missing
+read-ahead, each cold read was limited to an equal share of the response among all partitions of the session, down to 64 KiB, and each read ahead
+inherited that size. The share is now taken among the partitions that have something to return.
+
+One stock consumer reads 2 GB of local data in one partition, while it follows other partitions at their ends. One run each, second pass:
+
+| Other partitions | Before, MB/s | After |
+|---|---|---|
+| 0 | 506 | 519 |
+| 200 | 230 | 425 |
+| 3,000 | 122 | 145 |
+
+The first pass, seconds after the 3,000 partitions were created and beside other users of the disk, gave 5 MB/s before and 36 after with 3,000
+partitions. With 200 partitions the share was already close to the client's 1 MiB, so part of that row's difference may be noise. The run on 45
+brokers was not repeated.
 
 ## One job
 
