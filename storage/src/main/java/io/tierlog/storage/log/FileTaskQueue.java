@@ -50,17 +50,11 @@ final class FileTaskQueue {
     /** During replay: runs the oldest tasks, waits for them, and returns whether there was one. */
     boolean runDeferredTasks() {
         List<DeferredTask> tasks = takeIndependentTasks();
-        int threadCount = Math.min(REPLAY_THREAD_COUNT, tasks.size());
-        List<Supplier<Boolean>> threadTasks = new ArrayList<>();
-        for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
-            List<DeferredTask> share = tasks.subList(
-                    threadIndex * tasks.size() / threadCount, (threadIndex + 1) * tasks.size() / threadCount);
-            threadTasks.add(() -> {
-                share.forEach(FileTaskQueue::runTask);
-                return true;
-            });
+        if (tasks.size() > 1) {
+            runInParallel(tasks);
+        } else {
+            tasks.forEach(FileTaskQueue::runTask);
         }
-        context.environment().threads().runAll(threadTasks);
         tasks.forEach(deferred -> deferred.onCompletion().run());
         return !tasks.isEmpty();
     }
@@ -91,6 +85,20 @@ final class FileTaskQueue {
             tasks.add(deferredTasks.remove());
         }
         return tasks;
+    }
+
+    private void runInParallel(List<DeferredTask> tasks) {
+        int threadCount = Math.min(REPLAY_THREAD_COUNT, tasks.size());
+        List<Supplier<Boolean>> threadTasks = new ArrayList<>();
+        for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
+            List<DeferredTask> share = tasks.subList(
+                    threadIndex * tasks.size() / threadCount, (threadIndex + 1) * tasks.size() / threadCount);
+            threadTasks.add(() -> {
+                share.forEach(FileTaskQueue::runTask);
+                return true;
+            });
+        }
+        context.environment().threads().runAll(threadTasks);
     }
 
     private static void runTask(DeferredTask deferred) {
