@@ -103,16 +103,6 @@ One run each, on the machine with other load unless stated. The published figure
 | Gateway at 200,000 records/s | **Missed**: the quiet machine held it for 24 s, and then delivered 177,000 with seconds of latency | The slow phase. At 140,000 the disk took 870 MiB/s steadily for 75 s |
 | One partition at 200 MB/s | Met, with p99 of 35 to 70 ms and 199 MB/s uploaded, after a step at 60 MB/s | Started cold at 220 MB/s, the consumer fell out of the tail cache and read only 74 MB/s |
 
-## Restart
-
-One broker on 2 CPUs of the quiet machine, with 2,000 replicas and 3 to 4 GB, killed at 200,000 records/s. Recovery took 2.4, 3.8 and
-4.7 s, and the broker served 6.3, 7.9 and 8.3 s after the signal. The other 3.6 to 4.1 s are the start of the launcher and of the JVM, and
-the registration. Two CPUs have one shard, so these runs do not show the gain of parallel replay.
-
-Checkpoints then went from 512 to 256 MiB and from 60 to 10 s, which bounds the replay at about 420 instead of 670 MiB. That was not
-timed on a quiet machine. A profile of a start shows 4.1 CPU-s in the JIT compiler, 2.1 in replay and 1.5 on the main thread,
-over a third of which is class loading. A class data archive is the next thing to try.
-
 ## Profile
 
 Shares of one broker's CPU time.

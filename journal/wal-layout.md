@@ -46,8 +46,8 @@ Huge pages were expected to make the first lap cheaper; they made it six times s
 | 16 KiB batches, 2,000 logs, closed loop | 400 to 565 MB/s; appends wait for checkpoints, which sync each changed file |
 | Restart after a kill in those closed loops, with 1.3 to 2.4 GB of WAL files | 4.1 to 9.0 s |
 
-Large batches, file reuse, huge pages (where the conclusion above was reversed), checkpoint sizes and restart time continue in
-[disk-bandwidth.md](disk-bandwidth.md).
+Large batches, file reuse, huge pages (where the conclusion above was reversed) and checkpoint sizes continue in
+[disk-bandwidth.md](disk-bandwidth.md), and restart time in [restart.md](restart.md).
 
 ## Faults that tests and review found
 
