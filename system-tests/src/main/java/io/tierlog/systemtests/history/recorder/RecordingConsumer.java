@@ -140,7 +140,10 @@ final class RecordingConsumer implements AutoCloseable {
         exception.offsetOutOfRangePartitions().forEach((partition, offset) -> {
             int partitionIndex = context.getPartitionIndex(partition);
             context.writeEvent(new Event.OutOfRange(client, partitionIndex, startNanos, endNanos, offset, truncated));
-            seekPartition(partition, Math.max(offset, fetchEarliestOffset(partition)));
+            // A KIP-848 consumer can report the error for a partition that the same poll has revoked.
+            if (positions.containsKey(partition)) {
+                seekPartition(partition, Math.max(offset, fetchEarliestOffset(partition)));
+            }
         });
     }
 
