@@ -25,25 +25,25 @@ Each record has a unique id as its key. Timestamps are out of order, and 1% are 
 
 ## Promises and their checks
 
-P is a promise of the requirements, I an invariant of the design; `docs/guarantees.md` states them all. The *committed end* at a
+`docs/guarantees.md` states the promises. The *committed end* at a
 time is the highest offset that any `acks=all` response, read or ListOffsets answer had shown to be committed by then.
 
 | Promise | Check | Violation |
 |---|---|---|
-| P1, I1, I4: an acknowledged record is never lost | The final read returns every offset from the earliest to the committed end | `LOST_RECORD` |
+| An acknowledged record is never lost | The final read returns every offset from the earliest to the committed end | `LOST_RECORD` |
 | The same for a success without an offset (a late retry) | A reader finds the record below the next latest offset | `LOST_RECORD` |
 | It stays at its offset, once | No record is seen at two offsets, or at another than the acknowledged one (`acks=1` too) | `MOVED_RECORD` |
 | Order | An idempotent producer's records are in send order; no record lies below the committed end of its send time | `REORDERED_RECORD` |
-| P2, I2, F2: one record per offset, from any leader and tier | All acknowledgements and reads of an offset name one record and one leader epoch; epochs never decrease | `CONFLICTING_RECORDS`, `WRONG_LEADER_EPOCH` |
-| P2, I3: no read past the high watermark | A read raises the committed end, so the record must survive, and every later latest offset must lie above it | `LOST_RECORD`, `LATEST_OFFSET_TOO_LOW` |
-| I3: offsets never decrease | Latest is at least the committed end at the query's start, and names only records already sent. Earliest is at least every earlier answer and acknowledged deletion | `LATEST_OFFSET_TOO_LOW`, `UNWRITTEN_OFFSET`, `EARLIEST_OFFSET_TOO_LOW` |
-| I5: one remote chain | Latest-tiered never decreases, and counts as committed | `TIERED_OFFSET_TOO_LOW` |
-| I6, F1: publish, then delete | Earliest-local never exceeds the next latest-tiered + 1, unless those records are deleted | `EVICTION_BEFORE_UPLOAD` |
-| P3, I6: only retention and DeleteRecords remove records | Each record below an earliest offset was sent at least `retention.ms` before, with no tolerance, or is covered by a started DeleteRecords | `UNJUSTIFIED_DELETION` |
-| P4, I7: nothing wrong is served | Each record read was sent before, to that partition, with the same key, value, headers and timestamp. Each poll continues at the consumer's position | `UNSENT_RECORD`, `CHANGED_RECORD`, `SKIPPED_OFFSET` |
-| I7: out of range needs proof | The offset is below the next earliest offset, and its deletion was already justified | `UNJUSTIFIED_OUT_OF_RANGE` |
+| One record per offset, from any leader and tier | All acknowledgements and reads of an offset name one record and one leader epoch; epochs never decrease | `CONFLICTING_RECORDS`, `WRONG_LEADER_EPOCH` |
+| No read past the high watermark | A read raises the committed end, so the record must survive, and every later latest offset must lie above it | `LOST_RECORD`, `LATEST_OFFSET_TOO_LOW` |
+| Offsets never decrease | Latest is at least the committed end at the query's start, and names only records already sent. Earliest is at least every earlier answer and acknowledged deletion | `LATEST_OFFSET_TOO_LOW`, `UNWRITTEN_OFFSET`, `EARLIEST_OFFSET_TOO_LOW` |
+| One remote chain | Latest-tiered never decreases, and counts as committed | `TIERED_OFFSET_TOO_LOW` |
+| Publish, then delete | Earliest-local never exceeds the next latest-tiered + 1, unless those records are deleted | `EVICTION_BEFORE_UPLOAD` |
+| Only retention and DeleteRecords remove records | Each record below an earliest offset was sent at least `retention.ms` before, with no tolerance, or is covered by a started DeleteRecords | `UNJUSTIFIED_DELETION` |
+| Nothing wrong is served | Each record read was sent before, to that partition, with the same key, value, headers and timestamp. Each poll continues at the consumer's position | `UNSENT_RECORD`, `CHANGED_RECORD`, `SKIPPED_OFFSET` |
+| Out of range needs proof | The offset is below the next earliest offset, and its deletion was already justified | `UNJUSTIFIED_OUT_OF_RANGE` |
 | Timestamp searches agree in both tiers | No record that was visible during the whole call is a better answer | `WRONG_TIMESTAMP_OFFSET` |
-| P4: faults refuse or delay | Every error is retriable and reports no corruption. A commit may also fail because of a rebalance | `NON_RETRIABLE_ERROR` |
+| Faults refuse or delay | Every error is retriable and reports no corruption. A commit may also fail because of a rebalance | `NON_RETRIABLE_ERROR` |
 | Acknowledged commits are kept | A fetch returns a commit that was sent, and that no acknowledged or already fetched commit had overwritten | `LOST_COMMIT`, `UNSENT_COMMIT` |
 | A partition has one committing member | No commit is acknowledged that started after another member received the partition, if that member has an acknowledged commit of it | `COMMIT_BY_REPLACED_MEMBER` |
 | Permissions hold during faults | No call without permission succeeds; no user with permission is refused | `UNAUTHORIZED_ACCESS`, `NON_RETRIABLE_ERROR` |
@@ -51,7 +51,7 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 
 `HistoryCheckerTest` has a history for each kind of violation, and for each uncertain outcome that must be accepted.
 
-Not visible in a history: bounded memory (I8), latency (F3), orphaned objects, retention by size, and the disasters beyond the
+Not visible in a history: bounded memory, latency, orphaned objects, retention by size, and the disasters beyond the
 guarantees' limits. Errors that a stock client retries by itself show only as a stall. Fetched commits are checked one way only
 after a timeout: such a request may be applied at any later time, so its reappearance is accepted.
 
