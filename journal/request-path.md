@@ -101,6 +101,28 @@ The interval between replication frames and between fetch responses (1 ms and 4 
 Fixed: 3ef50a0, removed in 7035ecb. Halving the replication interval shortened the round trip by 0.5 ms while a core was
 idle, and gained nothing at 100,000 records/s, where the extra syncs take the CPU time.
 
+## Four CPUs per broker
+
+On 4 CPUs a broker has two shards. The guess was that the rate would nearly double; on the shared disk it did not move
+([figures](../docs/performance.md#four-cpus-per-broker), commit 1361919). Cores are sums over the three brokers, of 12.
+
+| Step | p99 | Brokers | Shards | Connection loops | Generator |
+|---|---|---|---|---|---|
+| Gateway, 130,000 records/s | 15 ms | 4.9 | 2.8 | under 0.3 | 6.6 |
+| Gateway, 171,000, in the same run | 2 to 7 s | 2.0 | 1.0 | under 0.3 | 4.0 |
+| Gateway, 299,000, files on tmpfs | 21 ms | 6.0 | 3.5 | under 0.3 | 8.8 |
+| Uniform fleet, 149,000 | 14 to 31 ms | 8.9 | 3.1 | 4.4 | 7.4 |
+| Uniform fleet, 172,000, in the same run | 20 ms, then 4 to 6 s | 6.4 | 1.9 | 2.7 | 5.5 |
+| Uniform fleet, 172,000, files on tmpfs | 17 to 25 ms | 9.8 | 2.8 | 4.4 | 7.7 |
+
+The steps that fail use less CPU time than those that pass, in the brokers and in the generator, so the threads wait. Each run wrote 60 to
+76 GB while the disk was busy for 72 to 86 s, which is 820 to 980 MB/s. With six writes of each byte, the roofline is 137,000 to 163,000
+records/s. On tmpfs, gateway delivered 395,000 records/s with a p99 of 112 to 176 ms, and fleet 206,000 with 19 to 89 ms on 10 cores.
+There is no 2-CPU figure for tmpfs to divide these by: its one run was disturbed, and delivered 164,000 gateway records/s with a p99 of seconds.
+
+The two uses of more cores, shards and connection loops, are compared above on 2 CPUs. Neither writes fewer bytes, so they were not
+compared again on 4. The designs that do are in [disk bandwidth](disk-bandwidth.md); bypass needs 128 KiB of one partition per frame.
+
 ## What is left
 
 Under the same load, a host that withholds CPU time raises a sync from 0.5 to 2.5 ms, and the busiest connection then fails at
