@@ -115,7 +115,7 @@ On 4 CPUs a broker has two shards. The guess was that the rate would nearly doub
 | Uniform fleet, 172,000, in the same run | 20 ms, then 4 to 6 s | 6.4 | 1.9 | 2.7 | 5.5 |
 | Uniform fleet, 172,000, files on tmpfs | 17 to 25 ms | 9.8 | 2.8 | 4.4 | 7.7 |
 
-The steps that fail use less CPU time than those that pass, in the brokers and in the generator, so the threads wait. Each run wrote 60 to
+These failing steps use less CPU time than those that pass, in the brokers and in the generator, so the threads wait. Each run wrote 60 to
 76 GB while the disk was busy for 72 to 86 s, which is 820 to 980 MB/s. With six writes of each byte, the roofline is 137,000 to 163,000
 records/s. On tmpfs, gateway delivered 395,000 records/s with a p99 of 112 to 176 ms, and fleet 206,000 with 19 to 89 ms on 10 cores.
 There is no 2-CPU figure for tmpfs to divide these by: its one run was disturbed, and delivered 164,000 gateway records/s with a p99 of seconds.
