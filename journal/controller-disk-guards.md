@@ -49,6 +49,17 @@ leader, 750 and 820 ms after SIGSTOP, and 280 and 300 ms after SIGTERM.
 **Known limit.** With five voters, a leader that is cut off from the restarted member, and so is not among its three reports, still
 counts that member's earlier acknowledgement of an entry that is not committed yet. Three voters are not affected.
 
+## A race in Ratis's elections
+
+Once in two 30-minute fault runs, a candidate failed to rename `raft-meta.tmp`, because the file was gone. Another controller was active
+145 ms later. In Ratis 3.3.0, `LeaderElection` synchronizes on a wrapper of the server, not on the server. A candidate can therefore write
+its term and vote while it answers another candidate, and both threads use the same temporary file. That explanation comes from the
+source; the race was not reproduced.
+
+It has no workaround here, because no unsafe outcome was found. The answer ends the candidacy under the server's lock before it grants
+the vote, and becoming the leader takes that lock, so the member's vote for itself elects nobody. If the older of the two writes
+remains, the directory is an old copy, which the vote gate covers. Check this lock when upgrading Ratis.
+
 ## Leadership checks are log entries
 
 Ratis's linearizable read skips the heartbeat round when the commit index has been confirmed before

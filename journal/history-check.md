@@ -117,30 +117,34 @@ then it discarded a success that followed a retry. Count the faults from the nod
 The same machines and fault list, with TLS, SCRAM and ACLs. The nodes were installed from the release archive by the steps of
 [operations.md](../docs/operations.md#install) and [security.md](../docs/security.md), without systemd.
 
-| | `1361919` |
-|---|---|
-| Load; faults | 1,923 s; 1,880 s |
-| Power losses: all seven nodes, one node | 10, 21 |
-| Network partitions: two-way, one-way | 24, 17 |
-| Pauses; store outages; slow periods of the store | 11; 8; 9 |
-| Erased disks: brokers, controllers | 15, 10 |
-| Rolled-back disks: brokers, controllers | 4, 4 |
-| Disk faults that were drawn but skipped, because complete ISRs were not confirmed in time | 4 |
-| Leader epoch changes in the logs | 738 |
-| Records acknowledged with `acks=all` | 8,605,818 |
-| Records read; from the store | 97.3 million; 33.7 million |
-| Acknowledged commits | 249,140 |
-| `acks=1` records that were acknowledged and then truncated | 11,653 |
-| Refused calls without permission | 38,777 |
-| Longest stall: groups, every other client | 84 s, 22 s |
-| Segments that `verify` read; damaged ones; unknown objects | 5,493; 0; 0 |
-| Violations | 0 |
+| | `1361919` | `4c65a6f` |
+|---|---|---|
+| Load; faults | 1,923 s; 1,880 s | 1,957 s; 1,859 s |
+| Power losses: all seven nodes, one node | 10, 21 | 8, 18 |
+| Network partitions: two-way, one-way | 24, 17 | 27, 22 |
+| Pauses; store outages; slow periods of the store | 11; 8; 9 | 10; 10; 4 |
+| Erased disks: brokers, controllers | 15, 10 | 13, 2 |
+| Rolled-back disks: brokers, controllers | 4, 4 | 3, 7 |
+| Disk faults that were drawn but skipped, because complete ISRs were not confirmed in time | 4 | 3 |
+| Leader epoch changes in the logs | 738 | 718 |
+| Records acknowledged with `acks=all` | 8,605,818 | 8,749,024 |
+| Records read; from the store | 97.3 million; 33.7 million | 99.8 million; 33.6 million |
+| Acknowledged commits | 249,140 | 274,623 |
+| `acks=1` records that were acknowledged and then truncated | 11,653 | 16,489 |
+| Refused calls without permission | 38,777 | 41,840 |
+| Longest stall: groups, every other client | 84 s, 22 s | 59 s, 22 s |
+| Segments that `verify` read; damaged ones; unknown objects | 5,493; 0; 0 | 5,578; 0; 0 |
+| Violations | 0 | 0 |
 
-Every stall over 40 s was in the KIP-848 group. In the longest, two members in a row closed while no coordinator was reachable, so
-neither could leave, and each kept its partitions for its 45 s session. A third would have exceeded the 90 s limit.
+In the first run, every commit stall over 40 s was in the KIP-848 group. In the longest, two members in a row closed while no coordinator was
+reachable, so neither could leave, and each kept its partitions for its 45 s session. A third could have exceeded the 90 s limit.
+
+The second run's three skipped rollbacks came in its first four minutes: on a busy broker, `status` did not finish within the fault script's 6 s.
+That timeout became 16 s after eleven minutes, and no later fault was skipped.
 
 After a power loss, Ratis sometimes warns that a snapshot has no MD5 file. That is harmless: it then computes the digest while it
-sends the snapshot, which also has a checksum of its own.
+sends the snapshot, which also has a checksum of its own. No node logged an error in either run. One warning in the second showed a
+[race in Ratis](controller-disk-guards.md#a-race-in-ratiss-elections).
 
 ## Order of system calls
 

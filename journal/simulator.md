@@ -41,7 +41,7 @@ accepted the loss of a tail.
 
 ## 100,000 seeds
 
-Seeds 1 to 100,000 take 14 minutes on two VMs with 8 AMD EPYC cores each, or 0.13 CPU-seconds per seed. A change of the code
+Seeds 1 to 100,000 take 14 to 20 minutes on two VMs with 8 AMD EPYC cores each, or 0.13 to 0.19 CPU-seconds per seed. A change of the code
 changes what a seed does, so each pass was a new sample.
 
 | Pass | Failed seeds | Cause | Fix |
@@ -53,6 +53,7 @@ changes what a seed does, so each pass was a new sample.
 | 3 (with that fix) | 56,817 | The checker: it ignored the high watermark of a leader that a reassignment had just removed | It reads every broker's |
 | 4 (`cf7dd55`) | None | | |
 | 5 (`10e2dbb`) | None | | |
+| 6 (`4c65a6f`) | None | | |
 
 Each seed of passes 1 and 3 passes with its fix applied to the code on which it failed. The VMs' logs of pass 4 ended before
 seeds 47,501 to 50,000, so those ran later, on the same commit.
