@@ -20,10 +20,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
@@ -38,6 +40,7 @@ class RandomFaultHistoryTest {
     final TestCluster cluster = new TestCluster();
 
     @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
     void keepsEveryPromiseUnderRandomFaults() throws Exception {
         long seed = Long.getLong("history.seed", 1);
         cluster.setBrokerCount(4);
