@@ -37,3 +37,24 @@ writes each byte twice, which makes 860 MB/s of 143 MB/s.
 
 Fleet rose to 93,500 records/s (2.1x), gateway to 135,000 (1.2x) and bulk to 292 MB/s (2.0x). These runs used the same kind of machine,
 but did not alternate with the baseline and had windows of 6 to 8 s, so the gateway gain is within the noise.
+
+## Version 0.1.0 (4c65a6f) against the baseline
+
+The baseline alternated with the runs in [Performance](../docs/performance.md#ingest). To save time it had 24 s of warm-up, 6 s windows and two
+search steps, against 60 s and 30 s. The short warm-up costs it, and the short windows favor it, most on gateway, where the disk slows down.
+
+| Highest records/s | Baseline | 0.1.0 | Broker CPU-s/GB, baseline | 0.1.0 |
+|---|---|---|---|---|
+| fleet, disturbed | none (39,100 failed) | 70,200 | | 67 |
+| fleet | at least 40,900 | at least 77,300 | 67 | 60 |
+| fleet | at least 47,000 | at least 85,000 | 59 | 56 |
+| gateway, disturbed | at least 120,700 | 113,000 | 25 | 26 |
+| gateway, disturbed | 120,800 | 25,000 (102,700 failed) | 25 | |
+| gateway, disturbed | not run | at least 102,700 | | 26 |
+
+Fleet is at 1.8 to 1.9 times the baseline, as a ratio of two lower bounds. The gain comes from using the second CPU (4.7 against 2.8 of 6 cores),
+hardly from less work per record. **Gateway shows no gain:** both versions write each byte six times, and wait for the same disk.
+Bulk was not repeated, because the searches took longer than planned.
+
+Two mistakes in this comparison: the time limit ended three searches of each version before any step failed,
+and each search started at the previous result, so one disturbed run lowered the next two.
