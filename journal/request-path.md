@@ -123,6 +123,13 @@ There is no 2-CPU figure for tmpfs to divide these by: its one run was disturbed
 The two uses of more cores, shards and connection loops, are compared above on 2 CPUs. Neither writes fewer bytes, so they were not
 compared again on 4. The designs that do are in [disk bandwidth](disk-bandwidth.md); bypass needs 128 KiB of one partition per frame.
 
+## Thirty minutes
+
+The first two long runs took their rate, 75,000 records/s, from searches on another machine. In the first, beside other programs, 104 of 162 intervals
+met 50 ms. The guess was that an otherwise idle machine would pass; in the second run no interval did. Short runs of 1361919 and 4c65a6f
+at that rate failed alike, with 67 and 65 CPU-s/GB, so the code between them was not the cause. A search then found 51,200 records/s, and the third run
+passed at 80% of that. The machine's speed varies too: the first run did better at 75,000 than that search would suggest.
+
 ## What is left
 
 Under the same load, a host that withholds CPU time raises a sync from 0.5 to 2.5 ms, and the busiest connection then fails at
