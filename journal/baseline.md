@@ -54,7 +54,9 @@ search steps, against 60 s and 30 s. The short warm-up costs it, and the short w
 
 Fleet is at 1.8 to 1.9 times the baseline, as a ratio of two lower bounds. The gain comes from using the second CPU (4.7 against 2.8 of 6 cores),
 hardly from less work per record. **Gateway shows no gain:** both versions write each byte six times, and wait for the same disk.
-Bulk was not repeated, because the searches took longer than planned.
+
+Bulk, with the same 20 s of warm-up and 15 s window for both, gave 187, 182 and 183 MB/s for the baseline, and 229, 174 and 260 for 0.1.0.
+The medians differ by 1.25x, and one run of 0.1.0 is below the baseline's. So the 2.0x above, from runs that did not alternate, did not hold.
 
 Two mistakes in this comparison: the time limit ended three searches of each version before any step failed,
 and each search started at the previous result, so one disturbed run lowered the next two.
