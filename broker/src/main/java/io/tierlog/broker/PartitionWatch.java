@@ -158,9 +158,7 @@ final class PartitionWatch {
     private void readRecords(Replica current, long offset, FetchRound round) {
         ReplicaLog log = current.getLog();
         int maxBytes = Math.min(position.maxBytes(), round.getRemainingBytes());
-        TailRange range = current.isReadOnlyLeader() || offset < log.getStartOffset()
-                ? null
-                : log.findTailRange(offset, log.getHighWatermark(), maxBytes);
+        TailRange range = current.findTailRange(offset, maxBytes);
         ByteBuf records = Unpooled.EMPTY_BUFFER;
         if (range == null) {
             // An equal share of the response lets every cold partition of a wide fetch advance.

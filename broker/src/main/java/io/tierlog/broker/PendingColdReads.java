@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.storage.ReplicaLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -54,10 +53,7 @@ final class PendingColdReads {
         Key key = new Key(clientKey, replica.getLog().getPartitionId(), offset);
         Read read = reads.get(key);
         if (read == null) {
-            Budget budget =
-                    replica.isReadOnlyLeader() || offset < replica.getLog().getStartOffset()
-                            ? remoteBudget
-                            : localBudget;
+            Budget budget = replica.isRemoteOffset(offset) ? remoteBudget : localBudget;
             read = new Read(key, replica, budget, Math.min(maxBytes, budget.limitBytes / 8));
             reads.put(key, read);
             budget.queue.add(read);
@@ -150,19 +146,9 @@ final class PendingColdReads {
 
         /** Reads what follows {@code takenBatches} while the client receives them, so that its next fetch need not wait. */
         private void startNextRead(ByteBuf takenBatches, int nextMaxBytes) {
-            long nextOffset = key.offset();
-            for (int index = takenBatches.readerIndex();
-                    index < takenBatches.writerIndex();
-                    index += RecordBatches.getSizeBytes(takenBatches, index)) {
-                nextOffset = RecordBatches.getEndOffset(takenBatches, index);
-            }
-            nextOffset = replica.getRemoteLog().skipGaps(nextOffset);
+            long nextOffset = replica.getRemoteLog().skipGaps(RecordBatches.findEndOffset(takenBatches));
             // A fetch with tail partitions does not wait for a read, so every second one would return nothing here.
-            ReplicaLog log = replica.getLog();
-            if (nextOffset < replica.getHighWatermark()
-                    && (replica.isReadOnlyLeader()
-                            || nextOffset < log.getStartOffset()
-                            || log.findTailRange(nextOffset, log.getHighWatermark(), 1) == null)) {
+            if (nextOffset < replica.getHighWatermark() && replica.findTailRange(nextOffset, 1) == null) {
                 getRead(key.clientKey(), replica, nextOffset, nextMaxBytes);
             }
         }

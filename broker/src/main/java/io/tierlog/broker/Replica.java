@@ -9,6 +9,7 @@ import io.tierlog.replication.PartitionLeader;
 import io.tierlog.replication.ReplicatedLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.TailRange;
 import io.tierlog.tiering.ShardTiering;
 import io.tierlog.tiering.TieredLog;
 import java.util.ArrayList;
@@ -79,6 +80,17 @@ final class Replica implements ReplicatedLog.Listener {
     boolean isReadOnlyLeader() {
         return getState().readOnly()
                 && getState().leaderId() == shard.getContext().brokerId();
+    }
+
+    /** Returns whether a consumer's read at {@code offset} must use the remote tier. */
+    boolean isRemoteOffset(long offset) {
+        return isReadOnlyLeader() || offset < getLog().getStartOffset();
+    }
+
+    /** Returns the committed batches at {@code offset} in the tail cache, or null if a consumer needs a cold read. */
+    @Nullable
+    TailRange findTailRange(long offset, int maxBytes) {
+        return isRemoteOffset(offset) ? null : getLog().findTailRange(offset, getLog().getHighWatermark(), maxBytes);
     }
 
     /** Returns whether this replica is an in-sync follower, whose committed records consumers may read. */

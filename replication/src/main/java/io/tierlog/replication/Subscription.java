@@ -189,7 +189,7 @@ final class Subscription {
                                         .writeBoolean(startsSegment)
                                         .writeInt(batches.readableBytes())
                                         .writeBytes(batches, batches.readerIndex(), batches.readableBytes());
-                                advanceCursor(findEndOffset(batches));
+                                advanceCursor(RecordBatches.findEndOffset(batches));
                                 startSyncTiming();
                                 requeueEntries();
                             }
@@ -229,14 +229,6 @@ final class Subscription {
             stream.getFrame().writeByte(PullProtocol.MARKER).writeInt(handle).writeInt(marker.epoch());
             sentEpoch = marker.epoch();
         }
-    }
-
-    private static long findEndOffset(ByteBuf batches) {
-        int index = batches.readerIndex();
-        while (index + RecordBatches.getSizeBytes(batches, index) < batches.writerIndex()) {
-            index += RecordBatches.getSizeBytes(batches, index);
-        }
-        return RecordBatches.getEndOffset(batches, index);
     }
 
     private boolean isSegmentStart(long offset) {

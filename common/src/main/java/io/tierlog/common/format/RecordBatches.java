@@ -60,6 +60,15 @@ public final class RecordBatches {
         return getBaseOffset(buffer, index) + getLastOffsetDelta(buffer, index) + 1;
     }
 
+    /** Returns the end offset of the last batch in {@code batches}, whose readable bytes are one or more whole batches. */
+    public static long findEndOffset(ByteBuf batches) {
+        int index = batches.readerIndex();
+        while (index + getSizeBytes(batches, index) < batches.writerIndex()) {
+            index += getSizeBytes(batches, index);
+        }
+        return getEndOffset(batches, index);
+    }
+
     public static int getLastOffsetDelta(ByteBuf buffer, int index) {
         return buffer.getInt(index + LAST_OFFSET_DELTA_INDEX);
     }

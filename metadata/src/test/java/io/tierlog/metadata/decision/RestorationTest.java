@@ -33,14 +33,7 @@ class RestorationTest {
         cluster.proposeIsr(partition, 1, 2);
         cluster.eraseBrokers(2);
 
-        restoreCluster();
-        restartWithEmptyLogs(2);
-        restartWithLog(3, 0, 40);
-        assertThat(getState().hasWritableLeader()).isFalse();
-
-        restartWithLog(1, 0, 60);
-        assertThat(getState().hasWritableLeader()).isTrue();
-        assertThat(getState().leaderId()).isEqualTo(1);
+        assertRestoreWaitsForBroker1();
     }
 
     @Test
@@ -48,14 +41,7 @@ class RestorationTest {
         restoreCluster();
         cluster.eraseBrokers(2);
 
-        restoreCluster();
-        restartWithEmptyLogs(2);
-        restartWithLog(3, 0, 40);
-        assertThat(getState().hasWritableLeader()).isFalse();
-
-        restartWithLog(1, 0, 60);
-        assertThat(getState().hasWritableLeader()).isTrue();
-        assertThat(getState().leaderId()).isEqualTo(1);
+        assertRestoreWaitsForBroker1();
     }
 
     @Test
@@ -70,6 +56,17 @@ class RestorationTest {
 
         assertThat(getState().hasWritableLeader()).isTrue();
         assertThat(getState().leaderId()).isEqualTo(2);
+    }
+
+    private void assertRestoreWaitsForBroker1() {
+        restoreCluster();
+        restartWithEmptyLogs(2);
+        restartWithLog(3, 0, 40);
+        assertThat(getState().hasWritableLeader()).isFalse();
+
+        restartWithLog(1, 0, 60);
+        assertThat(getState().hasWritableLeader()).isTrue();
+        assertThat(getState().leaderId()).isEqualTo(1);
     }
 
     private void eraseAllBrokers() {
