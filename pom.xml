@@ -9,24 +9,24 @@
   <description>A partitioned, replicated log that speaks the Kafka protocol and tiers to an S3-compatible store.</description>
 
   <modules>
-    <module>common</module>
-    <module>object-store</module>
-    <module>simulated-io</module>
-    <module>metadata</module>
-    <module>object-format</module>
-    <module>storage</module>
-    <module>replication</module>
-    <module>tiering</module>
-    <module>coordinator</module>
-    <module>controller</module>
-    <module>broker</module>
-    <module>server</module>
-    <module>local-store</module>
-    <module>cli</module>
-    <module>benchmark</module>
-    <module>catalog-benchmark</module>
-    <module>simulation</module>
-    <module>system-tests</module>
+    <module>product/common</module>
+    <module>product/object-store</module>
+    <module>testing/simulated-io</module>
+    <module>product/metadata</module>
+    <module>product/object-format</module>
+    <module>product/storage</module>
+    <module>product/replication</module>
+    <module>product/tiering</module>
+    <module>product/coordinator</module>
+    <module>product/controller</module>
+    <module>product/broker</module>
+    <module>product/server</module>
+    <module>product/local-store</module>
+    <module>product/cli</module>
+    <module>benchmarks/benchmark</module>
+    <module>benchmarks/catalog-benchmark</module>
+    <module>testing/simulation</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

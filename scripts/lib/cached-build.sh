@@ -3,11 +3,11 @@
 # Each state has its own immutable directory under .build, compiled from a copy. So a build disturbs neither running
 # processes nor Maven in the checkout.
 
-# shellcheck source=cli/src/main/distribution/bin/find-java.sh
-source "$root/cli/src/main/distribution/bin/find-java.sh"
+# shellcheck source=product/cli/src/main/distribution/bin/find-java.sh
+source "$root/product/cli/src/main/distribution/bin/find-java.sh"
 
 list_sources() {
-  find pom.xml .mvn ./*/pom.xml "${source_directories[@]}" -type f -print0 | LC_ALL=C sort -z
+  find pom.xml .mvn ./*/*/pom.xml "${source_directories[@]}" -type f -print0 | LC_ALL=C sort -z
 }
 
 # Deletes the builds that no process uses and that no command has selected for ten minutes.

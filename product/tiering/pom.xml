@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tierlog</groupId>
+    <artifactId>tierlog</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tierlog-tiering</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-object-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-object-format</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
