@@ -10,6 +10,7 @@
 
   <modules>
     <module>product/common</module>
+    <module>product/runtime</module>
     <module>product/object-store</module>
     <module>testing/simulated-io</module>
     <module>product/metadata</module>
@@ -117,6 +118,11 @@
       <dependency>
         <groupId>io.tierlog</groupId>
         <artifactId>tierlog-common</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tierlog</groupId>
+        <artifactId>tierlog-runtime</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

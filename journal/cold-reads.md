@@ -25,7 +25,7 @@ overloaded by other work (load average 40 to 240 on 32 cores), and cold threads 
 
 | Run | Result |
 |---|---|
-| One reader of 2 GB of JSON (ratio 4.3), calling `TieredLog` directly, after a warm-up pass | 1 MiB reads: 710, 747, 844 MB/s; 4 MiB reads: 708, 918, 1,114 MB/s; 2.6 to 3.6 CPU seconds per GB, with the S3 client |
+| One reader of 2 GB of JSON (ratio 4.3), calling `PartitionTiering` directly, after a warm-up pass | 1 MiB reads: 710, 747, 844 MB/s; 4 MiB reads: 708, 918, 1,114 MB/s; 2.6 to 3.6 CPU seconds per GB, with the S3 client |
 | The same during a burst of other load | 241 to 497 MB/s |
 | The same data through one stock consumer with default fetch sizes and verification | 260 MB/s; the limit was not identified |
 | 500 stock consumers at 1 MB/s on 6 GB of incompressible history, three brokers | 16.5 GB downloaded for 15.9 GB delivered (1.04); 8 chunks evicted unread; 398 MB/s in all |

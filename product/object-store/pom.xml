@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tierlog</groupId>
-      <artifactId>tierlog-common</artifactId>
+      <artifactId>tierlog-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

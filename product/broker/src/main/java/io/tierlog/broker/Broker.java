@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** One broker without its Kafka protocol layer: storage, shards, replication, tiering and the metadata client. */
 public final class Broker {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Broker.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(7);
 
     /**
@@ -45,7 +45,7 @@ public final class Broker {
     private final Worker diskReader;
     private final List<Shard> shards = new ArrayList<>();
     /** Those of the shards, followed by those of the connection loops. */
-    private final List<ShardLogService> logServices = new ArrayList<>();
+    private final List<RoutingLogService> logServices = new ArrayList<>();
 
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     /** Owned by the metadata client's event loop. */
@@ -91,10 +91,10 @@ public final class Broker {
                     shardTiering,
                     config));
         }
-        shards.forEach(shard -> logServices.add(new ShardLogService(shard, shard.getLoop(), shards)));
+        shards.forEach(shard -> logServices.add(new RoutingLogService(shard, shard.getLoop(), shards)));
         if (environment.threads().getProcessorCount() >= 2 * shards.size()) {
             for (Shard shard : shards) {
-                logServices.add(new ShardLogService(
+                logServices.add(new RoutingLogService(
                         shard, environment.threads().createEventLoop("connections-" + shard.getIndex()), shards));
             }
         }
@@ -163,7 +163,7 @@ public final class Broker {
         EventLoop loop = shards.getFirst().getLoop();
         loop.execute(() -> loop.schedule(HANDOVER_TIMEOUT, () -> {
             if (handover.complete(null)) {
-                LOGGER.warn(
+                LOG.warn(
                         "Stopping without a handover: no controller answered within {} s",
                         HANDOVER_TIMEOUT.toSeconds());
             }

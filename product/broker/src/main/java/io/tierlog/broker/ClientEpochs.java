@@ -52,12 +52,13 @@ final class ClientEpochs {
             return history;
         }
         int lastRemoteEpoch = remoteLog.getEndPosition().epoch();
-        List<EpochStart> markers = replica.getLog().getEpochs();
-        for (int index = 0; index < markers.size(); index++) {
-            EpochStart marker = markers.get(index);
-            boolean empty = index + 1 < markers.size() && markers.get(index + 1).startOffset() == marker.startOffset();
-            if (marker.epoch() > lastRemoteEpoch && !empty) {
-                history.add(marker);
+        List<EpochStart> epochMarkers = replica.getLog().getEpochs();
+        for (int index = 0; index < epochMarkers.size(); index++) {
+            EpochStart epochMarker = epochMarkers.get(index);
+            boolean empty = index + 1 < epochMarkers.size()
+                    && epochMarkers.get(index + 1).startOffset() == epochMarker.startOffset();
+            if (epochMarker.epoch() > lastRemoteEpoch && !empty) {
+                history.add(epochMarker);
             }
         }
         return history;

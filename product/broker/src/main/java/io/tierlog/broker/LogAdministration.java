@@ -2,8 +2,8 @@ package io.tierlog.broker;
 
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The leader's part of DeleteRecords and of {@code flush}. */
@@ -45,7 +45,7 @@ final class LogAdministration {
             writer.stopWrites();
         }
         request.awaitConfirmation(() -> {
-            ReplicaLog log = replica.getLog();
+            LocalLog log = replica.getLog();
             long targetOffset = stopWrites ? log.getEndOffset() : log.getHighWatermark();
             LocalSegment segment = log.findSegment(targetOffset - 1);
             if (segment != null && !segment.isClosed()) {

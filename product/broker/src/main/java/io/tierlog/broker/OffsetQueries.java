@@ -5,7 +5,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.tiering.TieredLog;
+import io.tierlog.tiering.PartitionTiering;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
@@ -32,9 +32,9 @@ final class OffsetQueries {
         Replica replica = request.getReplica();
         PartitionWriter writer = replica.getWriter();
         Runnable respond = () -> request.completeRequest(ClientEpochs.findEpochEnd(replica, requestedEpoch));
-        // Until the marker is committed, a successor may commit more records of the previous epoch.
+        // Until the epoch marker is committed, a successor may commit more records of the previous epoch.
         if (requestedEpoch <= replica.getState().leaderEpoch()
-                && (writer == null || writer.getLeader().isMarkerCommitted())) {
+                && (writer == null || writer.getLeader().isEpochMarkerCommitted())) {
             respond.run();
         } else if (writer != null && writer.getLeader().hasMinimumIsr()) {
             request.awaitConfirmation(respond);
@@ -67,7 +67,7 @@ final class OffsetQueries {
         } else if (timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
             request.completeRequest(describeOffset(replica, Math.max(earliestOffset, remoteLog.endOffset())));
         } else {
-            TieredLog tieredLog = replica.getTieredLog();
+            PartitionTiering tieredLog = replica.getTieredLog();
             request.awaitFuture(
                     timestamp == ListOffsetsRequest.MAX_TIMESTAMP
                             ? tieredLog.findMaxTimestamp(highWatermark, remoteOnly)

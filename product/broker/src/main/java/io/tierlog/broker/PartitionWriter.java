@@ -7,8 +7,8 @@ import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.replication.PartitionLeader;
 import io.tierlog.storage.AppendedBatch;
-import io.tierlog.storage.ReplicaLog;
-import io.tierlog.tiering.TieredLog;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.tiering.PartitionTiering;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import org.apache.kafka.common.protocol.Errors;
@@ -22,7 +22,7 @@ final class PartitionWriter {
     private static final Duration WRITE_STOP_DURATION = Duration.ofMinutes(1);
 
     private final Replica replica;
-    private final ReplicaLog log;
+    private final LocalLog log;
     private final PartitionLeader leader;
     private final AppendQueue appendQueue;
     private final SegmentRoller roller;
@@ -161,7 +161,7 @@ final class PartitionWriter {
         // A batch has fewer than 2^31 records, so this keeps all of them below the ceiling.
         boolean belowCeiling = log.getEndOffset() - replica.getRemoteLog().endOffset()
                 < PartitionState.OFFSET_CEILING_DISTANCE - Integer.MAX_VALUE;
-        if (delayMs == TieredLog.REFUSE_WRITE || !belowCeiling) {
+        if (delayMs == PartitionTiering.REFUSE_WRITE || !belowCeiling) {
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,
                     "%s accepts no writes until its upload backlog shrinks (backlogBytes=%d)"

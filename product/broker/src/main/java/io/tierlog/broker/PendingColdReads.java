@@ -94,7 +94,7 @@ final class PendingColdReads {
         private final Replica replica;
         private Budget budget;
         private final int maxBytes;
-        private final List<PartitionWatch> waitingWatches = new ArrayList<>(1);
+        private final List<PartitionFetcher> waitingWatches = new ArrayList<>(1);
         private @Nullable CompletableFuture<ByteBuf> future;
         private @Nullable ByteBuf batches;
         private int reservedBytes;
@@ -154,9 +154,9 @@ final class PendingColdReads {
         }
 
         /** Has {@code watch} marked as changed when the read completes or ends. */
-        void addWatch(PartitionWatch watch) {
+        void addWatch(PartitionFetcher watch) {
             if (!waitingWatches.contains(watch)) {
-                waitingWatches.removeIf(PartitionWatch::isClosed);
+                waitingWatches.removeIf(PartitionFetcher::isClosed);
                 waitingWatches.add(watch);
             }
         }
@@ -252,7 +252,7 @@ final class PendingColdReads {
         }
 
         private void notifyWatches() {
-            waitingWatches.forEach(PartitionWatch::markChanged);
+            waitingWatches.forEach(PartitionFetcher::markChanged);
             waitingWatches.clear();
         }
     }

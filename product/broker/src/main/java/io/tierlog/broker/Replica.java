@@ -6,12 +6,12 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.replication.PartitionLeader;
-import io.tierlog.replication.ReplicatedLog;
+import io.tierlog.replication.PartitionReplication;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.TailRange;
+import io.tierlog.tiering.PartitionTiering;
 import io.tierlog.tiering.ShardTiering;
-import io.tierlog.tiering.TieredLog;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,19 +22,19 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** One local replica: it joins the log, its replication, its tiering and its readers. Owned by the shard's event loop. */
-final class Replica implements ReplicatedLog.Listener {
+final class Replica implements PartitionReplication.Listener {
     private final Shard shard;
-    private final ReplicaLog log;
-    private final TieredLog tieredLog;
-    private final ReplicatedLog replicatedLog;
-    private final List<PartitionWatch> watches = new ArrayList<>(0);
+    private final LocalLog log;
+    private final PartitionTiering tieredLog;
+    private final PartitionReplication replicatedLog;
+    private final List<PartitionFetcher> watches = new ArrayList<>(0);
     private final Set<LeaderRequest<?>> requests = new LinkedHashSet<>();
     private Topic topic;
     private Partition partition;
     private @Nullable PartitionWriter writer;
     private boolean deleted;
 
-    Replica(Shard shard, ReplicaLog log, ShardTiering tiering, Topic topic, Partition partition) {
+    Replica(Shard shard, LocalLog log, ShardTiering tiering, Topic topic, Partition partition) {
         this.shard = shard;
         this.log = log;
         this.topic = topic;
@@ -47,11 +47,11 @@ final class Replica implements ReplicatedLog.Listener {
         return shard;
     }
 
-    ReplicaLog getLog() {
+    LocalLog getLog() {
         return log;
     }
 
-    TieredLog getTieredLog() {
+    PartitionTiering getTieredLog() {
         return tieredLog;
     }
 
@@ -147,13 +147,13 @@ final class Replica implements ReplicatedLog.Listener {
                                 getState().leaderEpoch()));
     }
 
-    void addWatch(PartitionWatch watch) {
+    void addWatch(PartitionFetcher watch) {
         watch.setWatchIndex(watches.size());
         watches.add(watch);
     }
 
-    void removeWatch(PartitionWatch watch) {
-        PartitionWatch last = watches.removeLast();
+    void removeWatch(PartitionFetcher watch) {
+        PartitionFetcher last = watches.removeLast();
         if (!last.equals(watch)) {
             last.setWatchIndex(watch.getWatchIndex());
             watches.set(watch.getWatchIndex(), last);
@@ -228,7 +228,7 @@ final class Replica implements ReplicatedLog.Listener {
     @Override
     public void onCommitted() {
         if (writer != null) {
-            tieredLog.onMarkerCommitted();
+            tieredLog.onEpochMarkerCommitted();
             writer.acknowledgeCommitted();
         }
         notifyWatches();

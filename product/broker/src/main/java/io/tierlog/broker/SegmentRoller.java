@@ -2,8 +2,8 @@ package io.tierlog.broker;
 
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentRoller {
     private final Replica replica;
     private final Shard shard;
-    private final ReplicaLog log;
+    private final LocalLog log;
     private TopicConfig config;
     private @Nullable Timer timer;
     private long segmentStartNanos;

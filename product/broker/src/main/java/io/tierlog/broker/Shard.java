@@ -9,7 +9,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.replication.ReplicationContext;
 import io.tierlog.replication.ShardReplication;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.ShardTiering;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** One event loop and the replicas that it owns. Only {@link #callOnShard} may be called from another thread. */
 final class Shard {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
     private final int index;
     private final int shardCount;
@@ -171,14 +171,14 @@ final class Shard {
 
     /** Deletes the logs whose topic was deleted, or whose replica was moved, while this broker was stopped. */
     private void deleteUnassignedLogs(MetadataImage firstImage) {
-        for (ReplicaLog log : List.copyOf(context.logStore().getLogs())) {
+        for (LocalLog log : List.copyOf(context.logStore().getLogs())) {
             Partition partition = firstImage.getPartition(log.getPartitionId());
             if (partition != null && partition.state().replicas().contains(context.brokerId())) {
                 continue;
             }
             if (log.getEndOffset() > log.getStartOffset()
                     && PartitionState.getGeneration(log.getLastEpoch()) < firstImage.generation()) {
-                LOGGER.warn(
+                LOG.warn(
                         "Keeping the local log of partition={}: the restored metadata does not assign it here, which does not prove that it was deleted",
                         log.getPartitionId());
             } else {

@@ -28,9 +28,9 @@ final class ShardedReadSession implements ReadSession {
     private final EventLoop loop;
     private final List<PartHandle> parts;
     /** The latest result of each partition in the rounds of the current fetch. */
-    private final Map<PartitionId, FetchRound.Entry> entries = new LinkedHashMap<>();
+    private final Map<PartitionId, ShardFetchResult.Entry> entries = new LinkedHashMap<>();
 
-    private final List<FetchRound> rounds = new ArrayList<>();
+    private final List<ShardFetchResult> rounds = new ArrayList<>();
     private @Nullable Fetch fetch;
     private long nextRoundNanos;
     private int pendingRoundCount;
@@ -48,14 +48,14 @@ final class ShardedReadSession implements ReadSession {
     @Override
     public void updatePartition(
             PartitionId partitionId, long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {
-        addUpdate(new SessionPart.Update(
+        addUpdate(new SessionPartitionSet.Update(
                 partitionId,
-                new PartitionWatch.Position(fetchOffset, leaderEpoch, lastFetchedEpoch, Math.max(maxBytes, 0))));
+                new PartitionFetcher.Position(fetchOffset, leaderEpoch, lastFetchedEpoch, Math.max(maxBytes, 0))));
     }
 
     @Override
     public void removePartition(PartitionId partitionId) {
-        addUpdate(new SessionPart.Update(partitionId, null));
+        addUpdate(new SessionPartitionSet.Update(partitionId, null));
     }
 
     @Override
@@ -84,7 +84,7 @@ final class ShardedReadSession implements ReadSession {
         }
     }
 
-    private void addUpdate(SessionPart.Update update) {
+    private void addUpdate(SessionPartitionSet.Update update) {
         PartHandle handle = parts.get(update.partitionId().getShardIndex(parts.size()));
         handle.used = true;
         handle.updates.add(update);
@@ -120,13 +120,14 @@ final class ShardedReadSession implements ReadSession {
         pendingRoundCount = usedPartCount + 1;
         for (PartHandle handle : parts) {
             if (handle.used) {
-                handle.startRound(new FetchRound(current.options, takesRecords, current.maxBytes / usedPartCount));
+                handle.startRound(
+                        new ShardFetchResult(current.options, takesRecords, current.maxBytes / usedPartCount));
             }
         }
         countRound(takesRecords);
     }
 
-    private void onRoundCompleted(FetchRound round) {
+    private void onRoundCompleted(ShardFetchResult round) {
         rounds.add(round);
         countRound(round.takesRecords());
     }
@@ -153,13 +154,13 @@ final class ShardedReadSession implements ReadSession {
 
     private void evaluateRounds(Fetch current, boolean tookRecords) {
         long recordBytes = 0;
-        boolean urgent = false;
+        boolean immediateResponseRequired = false;
         boolean backlogged = false;
         boolean awaitingColdRead = false;
         boolean awaitingConfirmation = false;
-        for (FetchRound round : rounds) {
+        for (ShardFetchResult round : rounds) {
             recordBytes += round.getRecordBytes();
-            urgent |= round.isUrgent();
+            immediateResponseRequired |= round.isImmediateResponseRequired();
             backlogged |= round.isBacklogged();
             awaitingColdRead |= round.isAwaitingColdRead();
             awaitingConfirmation |= round.isAwaitingConfirmation();
@@ -167,9 +168,10 @@ final class ShardedReadSession implements ReadSession {
         if (backlogged) {
             nextRoundNanos = shard.getMonotonicNanos();
         }
-        boolean satisfied = urgent || (recordBytes > 0 && (backlogged || recordBytes >= current.options.minBytes()));
-        boolean extended =
-                !current.graceExpired && (awaitingConfirmation || (awaitingColdRead && recordBytes == 0 && !urgent));
+        boolean satisfied = immediateResponseRequired
+                || (recordBytes > 0 && (backlogged || recordBytes >= current.options.minBytes()));
+        boolean extended = !current.graceExpired
+                && (awaitingConfirmation || (awaitingColdRead && recordBytes == 0 && !immediateResponseRequired));
         if (extended || !(satisfied || current.expired)) {
             releaseRecords();
             current.startTimer();
@@ -189,8 +191,8 @@ final class ShardedReadSession implements ReadSession {
     private List<PartitionRead> takeReads(int maxBytes) {
         List<PartitionRead> reads = new ArrayList<>(entries.size());
         long totalBytes = 0;
-        FetchRound.Entry oversized = null;
-        for (FetchRound.Entry entry : entries.values()) {
+        ShardFetchResult.Entry oversized = null;
+        for (ShardFetchResult.Entry entry : entries.values()) {
             if (oversized == null && entry.read().records().readableBytes() > entry.maxBytes()) {
                 // A batch above its partition's limit is allowed only as the first one of the response.
                 oversized = entry;
@@ -198,7 +200,7 @@ final class ShardedReadSession implements ReadSession {
                 totalBytes = entry.read().records().readableBytes();
             }
         }
-        for (FetchRound.Entry entry : entries.values()) {
+        for (ShardFetchResult.Entry entry : entries.values()) {
             int sizeBytes = entry.read().records().readableBytes();
             if (oversized != null
                     && entry.read().partitionId().equals(oversized.read().partitionId())) {
@@ -213,7 +215,8 @@ final class ShardedReadSession implements ReadSession {
     }
 
     private void releaseRecords() {
-        entries.replaceAll((partitionId, entry) -> new FetchRound.Entry(dropRecords(entry.read()), entry.maxBytes()));
+        entries.replaceAll(
+                (partitionId, entry) -> new ShardFetchResult.Entry(dropRecords(entry.read()), entry.maxBytes()));
     }
 
     private static PartitionRead dropRecords(PartitionRead read) {
@@ -239,21 +242,21 @@ final class ShardedReadSession implements ReadSession {
         current.callback.accept(reads);
     }
 
-    /** The session's side of one {@link SessionPart}. */
+    /** The session's side of one {@link SessionPartitionSet}. */
     private final class PartHandle {
         private final ShardLink link;
-        private final SessionPart part;
-        private List<SessionPart.Update> updates = new ArrayList<>();
+        private final SessionPartitionSet part;
+        private List<SessionPartitionSet.Update> updates = new ArrayList<>();
         private boolean used;
 
         PartHandle(ShardLink link, String clientKey) {
             this.link = link;
-            this.part = new SessionPart(
+            this.part = new SessionPartitionSet(
                     link.owner(), clientKey, () -> link.responses().postTask(ShardedReadSession.this::requestRound));
         }
 
-        void startRound(FetchRound round) {
-            List<SessionPart.Update> roundUpdates = updates;
+        void startRound(ShardFetchResult round) {
+            List<SessionPartitionSet.Update> roundUpdates = updates;
             updates = new ArrayList<>();
             link.requests().postTask(() -> {
                 part.runRound(roundUpdates, round);

@@ -3,11 +3,7 @@ package io.tierlog.controller;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
-import io.tierlog.common.http.HttpServer;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.system.DirectoryLock;
-import io.tierlog.common.system.FileSystemDisk;
-import io.tierlog.common.system.SystemEnvironment;
 import io.tierlog.controller.raft.MemberReport;
 import io.tierlog.controller.raft.RaftConfig;
 import io.tierlog.controller.raft.RatisConsensusLog;
@@ -15,6 +11,10 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
+import io.tierlog.runtime.http.HttpServer;
+import io.tierlog.runtime.system.DirectoryLock;
+import io.tierlog.runtime.system.FileSystemDisk;
+import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Optional;
@@ -49,7 +49,9 @@ public final class ControllerProcess implements AutoCloseable {
         try {
             NodeEnvironment environment = process.system.getEnvironment();
             HttpServer http = HttpServer.start(environment, config, process.system.getSecurity());
-            AccessPolicy policy = AccessPolicy.createForNode(process.system.getSecurity());
+            AccessPolicy policy = AccessPolicy.createForNode(
+                    process.system.getSecurity().config(),
+                    process.system.getSecurity().secret());
             if (policy != null) {
                 http.setAuthorizer((userName, password, host) -> policy.allowsMonitoring(
                         process.controller.getImage().accessControl(), userName, password, host));

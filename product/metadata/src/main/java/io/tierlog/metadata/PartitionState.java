@@ -12,10 +12,10 @@ import java.util.List;
  * @param partitionEpoch increases with every change of this record
  * @param minIsrSize the minimum ISR size in force; the leader proposes a changed topic setting
  * @param readOnly every copy of the tail is lost, and {@code leaderId} serves only the remote history; it writes no
- *     marker, has no followers and is not in the ISR
+ *     epoch marker, has no followers and is not in the ISR
  * @param fullyUploaded every committed record is below {@link RemoteLog#endOffset}; while this is set or proposed, the
  *     leader does not advance the high watermark beyond that offset
- * @param resetEpoch a leader whose last marker is below this epoch discards its log and starts at {@link
+ * @param resetEpoch a leader whose last epoch marker is below this epoch discards its log and starts at {@link
  *     RemoteLog#endOffset}; {@link LogPosition#NO_EPOCH} unless the partition has resumed from the remote history
  * @param restoreReportCount 0, except from a restore until its first election. The ISR in the snapshot may be outdated, so
  *     {@code eligibleReplicas} are then the surviving replicas, of which any this many include a complete one

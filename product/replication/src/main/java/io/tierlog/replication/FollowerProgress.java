@@ -13,7 +13,7 @@ final class FollowerProgress {
 
     private final int brokerId;
     private @Nullable Subscription subscription;
-    /** The synced end offset, or -1 until the follower has synced the leader's marker. */
+    /** The synced end offset, or -1 until the follower has synced the leader's epoch marker. */
     private long syncedOffset = -1;
 
     private long targetOffset;

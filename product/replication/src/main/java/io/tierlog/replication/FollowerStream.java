@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * the shard's event loop.
  */
 final class FollowerStream implements ConnectionHandler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FollowerStream.class);
+    private static final Logger LOG = LoggerFactory.getLogger(FollowerStream.class);
     private static final int KEEPALIVE_TICKS = 3;
     private static final int TIMEOUT_TICKS = 30;
     /** Bounds the frames that queue behind a full log store, since high watermarks and probes need no credit. */
@@ -196,7 +196,7 @@ final class FollowerStream implements ConnectionHandler {
     }
 
     private void closeCorruptStream(CorruptDataException cause) {
-        LOGGER.warn("Closing the replication stream to {}: {}", address, cause.getMessage());
+        LOG.warn("Closing the replication stream to {}: {}", address, cause.getMessage());
         closeConnection();
     }
 
@@ -228,7 +228,7 @@ final class FollowerStream implements ConnectionHandler {
                 }
             }
             case PullProtocol.HIGH_WATERMARK -> handleHighWatermark(received, follower);
-            case PullProtocol.MARKER -> handleMarker(received, follower);
+            case PullProtocol.EPOCH_MARKER -> handleEpochMarker(received, follower);
             case PullProtocol.TRUNCATE -> handleTruncate(received, follower);
             case PullProtocol.RESET -> handleReset(received, follower);
             case PullProtocol.END -> handleEnd(follower);
@@ -263,11 +263,11 @@ final class FollowerStream implements ConnectionHandler {
         }
     }
 
-    private static void handleMarker(ByteBuf received, @Nullable PartitionFollower follower)
+    private static void handleEpochMarker(ByteBuf received, @Nullable PartitionFollower follower)
             throws CorruptDataException {
         int epoch = received.readInt();
         if (follower != null) {
-            follower.appendMarker(epoch);
+            follower.appendEpochMarker(epoch);
         }
     }
 

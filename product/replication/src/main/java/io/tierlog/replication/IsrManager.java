@@ -17,12 +17,12 @@ import org.slf4j.LoggerFactory;
  * outcome. Owned by the shard's event loop.
  */
 final class IsrManager {
-    private static final Logger LOGGER = LoggerFactory.getLogger(IsrManager.class);
+    private static final Logger LOG = LoggerFactory.getLogger(IsrManager.class);
     /** After this time a lagging follower is removed even below the minimum size, so that producers get a prompt error. */
     private static final int MAX_LAG_TICKS_AT_MINIMUM = 100;
 
     private final ShardReplication shard;
-    private final ReplicatedLog replica;
+    private final PartitionReplication replica;
     private final int brokerId;
     private FollowerProgress[] followers = {};
     private FollowerProgress[] requiredFollowers = {};
@@ -33,7 +33,7 @@ final class IsrManager {
 
     private long requestedUploadedOffset = -1;
 
-    IsrManager(ShardReplication shard, ReplicatedLog replica) {
+    IsrManager(ShardReplication shard, PartitionReplication replica) {
         this.shard = shard;
         this.replica = replica;
         this.brokerId = shard.getContext().brokerId();
@@ -149,7 +149,7 @@ final class IsrManager {
         boolean keepsMinimum = 1 + members.size() - lagging.size() >= state.minIsrSize();
         for (FollowerProgress follower : lagging) {
             if (keepsMinimum || follower.getLagTicks() >= MAX_LAG_TICKS_AT_MINIMUM) {
-                LOGGER.debug(
+                LOG.debug(
                         "Removing brokerId={} from the ISR of partition={}",
                         follower.getBrokerId(),
                         replica.getLog().getPartitionId());

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * that the follower has granted. Owned by the shard's event loop.
  */
 final class LeaderStream implements ConnectionHandler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderStream.class);
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderStream.class);
     private static final int MAX_FRAME_BYTES = 1 << 20;
     private static final int MAX_DISK_READS = 4;
     private static final int MAX_SUBSCRIPTIONS = 1_000_000;
@@ -47,7 +47,7 @@ final class LeaderStream implements ConnectionHandler {
     private final Map<Integer, PartitionId> pendingPartitionsByHandle = new HashMap<>();
     private final ArrayDeque<Subscription> entryQueue = new ArrayDeque<>();
     private final ArrayDeque<Subscription> diskQueue = new ArrayDeque<>();
-    private final ArrayDeque<Subscription> urgentDiskQueue = new ArrayDeque<>();
+    private final ArrayDeque<Subscription> commitDiskQueue = new ArrayDeque<>();
     private final ArrayDeque<Subscription> highWatermarkQueue = new ArrayDeque<>();
     private final Set<PartitionLeader> probingLeaders = new LinkedHashSet<>();
     private @Nullable FrameCompressor compressor;
@@ -108,7 +108,7 @@ final class LeaderStream implements ConnectionHandler {
                 handleMessage(received);
             }
         } catch (CorruptDataException e) {
-            LOGGER.warn("Closing the replication stream of brokerId={}: {}", brokerId, e.getMessage());
+            LOG.warn("Closing the replication stream of brokerId={}: {}", brokerId, e.getMessage());
             closeStream();
         }
     }
@@ -162,7 +162,7 @@ final class LeaderStream implements ConnectionHandler {
     }
 
     void queueDiskRead(Subscription subscription) {
-        (subscription.isNeededForCommits() ? urgentDiskQueue : diskQueue).add(subscription);
+        (subscription.isNeededForCommits() ? commitDiskQueue : diskQueue).add(subscription);
     }
 
     void queueHighWatermark(Subscription subscription) {
@@ -252,14 +252,14 @@ final class LeaderStream implements ConnectionHandler {
     private void startDiskReads() {
         // Catch-up leaves most of the window to the live partitions, whose batches queue behind it in the socket.
         while (diskReadCount < MAX_DISK_READS && creditBytes > PullProtocol.WINDOW_BYTES * 3L / 4) {
-            boolean urgent = !urgentDiskQueue.isEmpty();
-            if (!urgent && (diskQueue.isEmpty() || !reserveCatchUpRead())) {
+            boolean neededForCommits = !commitDiskQueue.isEmpty();
+            if (!neededForCommits && (diskQueue.isEmpty() || !reserveCatchUpRead())) {
                 return;
             }
             diskReadCount++;
-            (urgent ? urgentDiskQueue : diskQueue).removeFirst().readFromDisk(sizeBytes -> {
+            (neededForCommits ? commitDiskQueue : diskQueue).removeFirst().readFromDisk(sizeBytes -> {
                 diskReadCount--;
-                if (!urgent) {
+                if (!neededForCommits) {
                     catchUpPacer.releaseReservedBytes(context.maxRangeBytes() - sizeBytes);
                 }
                 shard.requestFlush();
@@ -326,7 +326,7 @@ final class LeaderStream implements ConnectionHandler {
         pendingSubscriptions.put(
                 partitionId, new PendingSubscription(handle, received.readInt(), PullProtocol.readPosition(received)));
         pendingPartitionsByHandle.put(handle, partitionId);
-        ReplicatedLog replica = shard.findLog(partitionId);
+        PartitionReplication replica = shard.findLog(partitionId);
         PartitionLeader leader = replica == null ? null : replica.getLeader();
         if (leader != null) {
             attachSubscription(leader);
@@ -342,7 +342,7 @@ final class LeaderStream implements ConnectionHandler {
             probingLeaders.removeIf(leader -> !leader.awaitsProbeAbove(answeredProbe));
             leaders.forEach(PartitionLeader::completeConfirmations);
         }
-        if (!entryQueue.isEmpty() || !diskQueue.isEmpty() || !urgentDiskQueue.isEmpty()) {
+        if (!entryQueue.isEmpty() || !diskQueue.isEmpty() || !commitDiskQueue.isEmpty()) {
             shard.requestFlush();
         }
     }

@@ -3,7 +3,7 @@ package io.tierlog.replication;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.producer.ProducerTable;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -11,16 +11,16 @@ import org.slf4j.LoggerFactory;
 
 /** One subscription of a follower: it applies the leader's messages to the log. Owned by the shard's event loop. */
 final class PartitionFollower {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionFollower.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionFollower.class);
 
-    private final ReplicatedLog replica;
-    private final ReplicaLog log;
+    private final PartitionReplication replica;
+    private final LocalLog log;
     private final FollowerStream stream;
     private final int leaderEpoch;
     private int handle;
     private boolean accepted;
 
-    PartitionFollower(ReplicatedLog replica, FollowerStream stream) {
+    PartitionFollower(PartitionReplication replica, FollowerStream stream) {
         this.replica = replica;
         this.log = replica.getLog();
         this.stream = stream;
@@ -48,12 +48,12 @@ final class PartitionFollower {
         stream.reportProgress(handle, log.getSyncedPosition());
     }
 
-    void appendMarker(int epoch) throws CorruptDataException {
+    void appendEpochMarker(int epoch) throws CorruptDataException {
         if (epoch <= log.getLastEpoch() || epoch > leaderEpoch) {
             throw new CorruptDataException("Marker epoch=%d is outside (lastEpoch=%d, leaderEpoch=%d] (partition=%s)"
                     .formatted(epoch, log.getLastEpoch(), leaderEpoch, log.getPartitionId()));
         }
-        log.appendMarker(epoch);
+        log.appendEpochMarker(epoch);
         replica.getListener().onSegmentsChanged();
     }
 
@@ -85,7 +85,7 @@ final class PartitionFollower {
                 log.getEpochs(), log.getStartOffset(), log.getEndOffset(), leaderEpochEnd);
         if (position.endOffset() < log.getHighWatermark()) {
             // Only more disk faults than the minimum ISR size tolerates lead here. This may be the last copy.
-            LOGGER.error(
+            LOG.error(
                     "Keeping the log of partition={}: the leader (leaderEpoch={}) lacks the committed offsets [{}, {})",
                     log.getPartitionId(),
                     leaderEpoch,
@@ -94,7 +94,7 @@ final class PartitionFollower {
             replica.restartRoleLater();
             return;
         }
-        LOGGER.debug("Truncating partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
+        LOG.debug("Truncating partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
         replica.truncateLog(position);
     }
 
@@ -110,7 +110,7 @@ final class PartitionFollower {
             throw new CorruptDataException(
                     "Cannot reset partition=%s: %s".formatted(log.getPartitionId(), e.getMessage()));
         }
-        LOGGER.debug("Resetting partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
+        LOG.debug("Resetting partition={} from {} to {}", log.getPartitionId(), replica.getEndPosition(), position);
         replica.resetLog(position, producerSnapshot);
     }
 }

@@ -5,7 +5,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -16,23 +16,23 @@ import org.slf4j.LoggerFactory;
 
 /** The leader of one partition in one epoch: it appends, and decides what is committed. Owned by the shard's event loop. */
 public final class PartitionLeader {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionLeader.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionLeader.class);
 
     /** A caller that waits until every required follower has answered {@code probe}. */
     private record Confirmation(long probe, CompletableFuture<Void> result) {}
 
     private final ShardReplication shard;
-    private final ReplicatedLog replica;
-    private final ReplicaLog log;
+    private final PartitionReplication replica;
+    private final LocalLog log;
     private final int leaderEpoch;
     private final IsrManager isr;
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(0);
-    private boolean markerCommitted;
+    private boolean epochMarkerCommitted;
     private boolean tickRequested;
     private boolean stopped;
     private int stalledTicks;
 
-    PartitionLeader(ShardReplication shard, ReplicatedLog replica) {
+    PartitionLeader(ShardReplication shard, PartitionReplication replica) {
         this.shard = shard;
         this.replica = replica;
         this.log = replica.getLog();
@@ -44,9 +44,9 @@ public final class PartitionLeader {
         return leaderEpoch;
     }
 
-    /** Returns whether the ISR has synced this epoch's marker, which proves that the high watermark is the latest. */
-    public boolean isMarkerCommitted() {
-        return markerCommitted;
+    /** Returns whether the ISR has synced this epoch's epoch marker, which proves that the high watermark is the latest. */
+    public boolean isEpochMarkerCommitted() {
+        return epochMarkerCommitted;
     }
 
     /** Returns whether the ISR is large enough to commit. */
@@ -83,7 +83,7 @@ public final class PartitionLeader {
     }
 
     /**
-     * Returns a future that completes, on the shard's event loop, when the marker is committed and an ISR of minimum size
+     * Returns a future that completes, on the shard's event loop, when the epoch marker is committed and an ISR of minimum size
      * has confirmed this epoch after the call. It fails with {@link RequestException} if the epoch ends or the ISR is too
      * small. The caller applies the timeout, by completing the future.
      */
@@ -105,7 +105,7 @@ public final class PartitionLeader {
         requestTick();
     }
 
-    ReplicaLog getLog() {
+    LocalLog getLog() {
         return log;
     }
 
@@ -128,7 +128,7 @@ public final class PartitionLeader {
     }
 
     void startEpoch() {
-        log.appendMarker(leaderEpoch);
+        log.appendEpochMarker(leaderEpoch);
         // Only committed records are uploaded, and a restart may have left the high watermark below them.
         log.advanceHighWatermark(replica.getRemoteEndOffset());
         isr.onMetadataChanged();
@@ -232,14 +232,14 @@ public final class PartitionLeader {
         if (isr.mayBeFullyUploaded()) {
             offset = Math.min(offset, replica.getRemoteEndOffset());
         }
-        if (markerCommitted) {
+        if (epochMarkerCommitted) {
             // The first commit of an epoch must reach everything that earlier leaders may have committed.
             offset = Math.min(offset, isr.getJoinLimitOffset());
             if (offset <= log.getHighWatermark()) {
                 return;
             }
         }
-        markerCommitted = true;
+        epochMarkerCommitted = true;
         stalledTicks = 0;
         log.advanceHighWatermark(offset);
         for (FollowerProgress follower : isr.getFollowers()) {
@@ -263,7 +263,7 @@ public final class PartitionLeader {
                     "isr=%s is smaller than min.insync.replicas=%d".formatted(state.isr(), state.minIsrSize()));
             return;
         }
-        long confirmedProbe = markerCommitted ? shard.getLastProbe() : 0;
+        long confirmedProbe = epochMarkerCommitted ? shard.getLastProbe() : 0;
         for (FollowerProgress follower : isr.getRequiredFollowers()) {
             confirmedProbe = Math.min(confirmedProbe, follower.getConfirmedProbe());
         }
@@ -285,7 +285,7 @@ public final class PartitionLeader {
         }
         isr.onTick();
         advanceHighWatermark();
-        boolean commitPending = !markerCommitted || log.getHighWatermark() < log.getEndOffset();
+        boolean commitPending = !epochMarkerCommitted || log.getHighWatermark() < log.getEndOffset();
         stalledTicks = commitPending && isr.hasMinimumSize() ? stalledTicks + 1 : 0;
         if (stalledTicks > 0
                 && isOtherLeaderBetter()
@@ -312,7 +312,7 @@ public final class PartitionLeader {
     }
 
     private void resignLeadership() {
-        LOGGER.debug(
+        LOG.debug(
                 "Resigning from partition={} (leaderEpoch={}): no commit for {} ticks",
                 log.getPartitionId(),
                 leaderEpoch,

@@ -31,7 +31,7 @@ final class PullProtocol {
     /** Leader, ending the subscription: handle, position, size, producer snapshot. */
     static final byte RESET = 12;
     /** Leader: handle, epoch. */
-    static final byte MARKER = 13;
+    static final byte EPOCH_MARKER = 13;
     /** Leader: handle, whether the first batch starts a segment, size, batches. */
     static final byte BATCHES = 14;
     /** Leader: handle, high watermark. The first one tells the follower that its log is a prefix of the leader's. */
@@ -86,7 +86,7 @@ final class PullProtocol {
                     case UNSUBSCRIBE, END -> 4;
                     case PROGRESS, PULL, TRUNCATE -> 16;
                     case RESET -> 20;
-                    case MARKER, PROBE -> 8;
+                    case EPOCH_MARKER, PROBE -> 8;
                     case BATCHES -> 9;
                     case HIGH_WATERMARK -> 12;
                     default -> throw createUnexpectedTypeException(type);

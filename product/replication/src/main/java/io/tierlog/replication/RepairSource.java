@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * status byte and, if that is 1, batches. A connection has one request in flight.
  */
 final class RepairSource implements ConnectionHandler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RepairSource.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RepairSource.class);
     private static final int REQUEST_BYTES = 58;
 
     private final ShardReplication shard;
@@ -51,11 +51,11 @@ final class RepairSource implements ConnectionHandler {
             PullProtocol.checkReadable(request, REQUEST_BYTES);
             PullProtocol.checkPreamble(request, shard.getImage().clusterId());
         } catch (CorruptDataException e) {
-            LOGGER.warn("Refusing a repair request: {}", e.getMessage());
+            LOG.warn("Refusing a repair request: {}", e.getMessage());
             connection.close();
             return;
         }
-        ReplicatedLog replica = shard.findLog(IdCodec.readPartitionId(request));
+        PartitionReplication replica = shard.findLog(IdCodec.readPartitionId(request));
         int epoch = request.readInt();
         long offset = request.readLong();
         long endOffset = request.readLong();

@@ -5,9 +5,9 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.LogStore;
-import io.tierlog.storage.ReplicaLog;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
 
@@ -31,7 +31,7 @@ public record ReplicationContext(
         boolean compressesBetweenRacks) {
 
     /** Reads batches of {@code segment} from its file; the future completes on another thread. */
-    CompletableFuture<ByteBuf> readSegment(ReplicaLog log, LocalSegment segment, long offset, long limitOffset) {
+    CompletableFuture<ByteBuf> readSegment(LocalLog log, LocalSegment segment, long offset, long limitOffset) {
         return log.openSegment(segment, offset + 1)
                 .thenCompose(reader -> diskReader.submit(
                         () -> reader.readBatches(offset, Math.min(limitOffset, reader.getEndOffset()), maxRangeBytes)));

@@ -3,7 +3,7 @@ package io.tierlog.replication;
 import io.tierlog.common.io.Timer;
 import java.util.concurrent.CompletableFuture;
 
-/** The state of a {@link ReplicatedLog}, with the resource that the state holds. */
+/** The state of a {@link PartitionReplication}, with the resource that the state holds. */
 sealed interface Role {
     /** No role has started: the replica is new, is between two roles, or waits until its log is synced. */
     record Idle() implements Role {}

@@ -7,8 +7,8 @@ import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.SegmentRepair;
 import java.time.Duration;
 import java.util.List;
@@ -23,19 +23,19 @@ import org.slf4j.LoggerFactory;
  * asks in turn. An uploaded one is evicted instead. Owned by the shard's event loop.
  */
 final class SegmentRepairer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepairer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentRepairer.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final ShardReplication shard;
     private final ReplicationContext context;
-    private final ReplicatedLog replica;
-    private final ReplicaLog log;
+    private final PartitionReplication replica;
+    private final LocalLog log;
     private boolean running;
     private boolean stopped;
     private int sourceIndex;
 
-    SegmentRepairer(ShardReplication shard, ReplicatedLog replica) {
+    SegmentRepairer(ShardReplication shard, PartitionReplication replica) {
         this.shard = shard;
         this.context = shard.getContext();
         this.replica = replica;
@@ -160,7 +160,7 @@ final class SegmentRepairer {
                     .handleCompletion(
                             repair.commitRepair(),
                             ignored -> {
-                                LOGGER.info(
+                                LOG.info(
                                         "Repaired the offsets [{}, {}) of partition={} from another replica",
                                         segment.getStartOffset(),
                                         endOffset,

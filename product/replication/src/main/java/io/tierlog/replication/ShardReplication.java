@@ -10,7 +10,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +38,7 @@ public final class ShardReplication {
     private final ZstdCodec codec;
     private final Pacing pacing = new Pacing();
     private final ResignationBackoff resignationBackoff = new ResignationBackoff();
-    private final Map<PartitionId, ReplicatedLog> logs = new HashMap<>();
+    private final Map<PartitionId, PartitionReplication> logs = new HashMap<>();
     private final Map<StreamKey, FollowerStream> followerStreams = new LinkedHashMap<>();
     private final List<LeaderStream> leaderStreams = new ArrayList<>();
     private final LongAdder isrShrinkCount;
@@ -82,9 +82,10 @@ public final class ShardReplication {
         brokerEpoch = ownBrokerEpoch;
     }
 
-    /** Starts to replicate {@code log}; {@link ReplicatedLog#updateMetadata} gives it its role. */
-    public ReplicatedLog openLog(ReplicaLog log, Topic topic, Partition partition, ReplicatedLog.Listener listener) {
-        ReplicatedLog replicatedLog = new ReplicatedLog(this, log, topic, partition, listener);
+    /** Starts to replicate {@code log}; {@link PartitionReplication#updateMetadata} gives it its role. */
+    public PartitionReplication openLog(
+            LocalLog log, Topic topic, Partition partition, PartitionReplication.Listener listener) {
+        PartitionReplication replicatedLog = new PartitionReplication(this, log, topic, partition, listener);
         log.setListener(replicatedLog);
         logs.put(log.getPartitionId(), replicatedLog);
         return replicatedLog;
@@ -154,7 +155,7 @@ public final class ShardReplication {
     }
 
     @Nullable
-    ReplicatedLog findLog(PartitionId partitionId) {
+    PartitionReplication findLog(PartitionId partitionId) {
         return logs.get(partitionId);
     }
 

@@ -5,8 +5,8 @@ import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.TailRange;
 import java.time.Duration;
 import java.util.Objects;
@@ -24,7 +24,7 @@ final class Subscription {
     private final int handle;
     private final PartitionLeader leader;
     private final FollowerProgress follower;
-    private final ReplicaLog log;
+    private final LocalLog log;
     private int sentEpoch;
     private long sentOffset;
     private long sentHighWatermark = -1;
@@ -64,7 +64,7 @@ final class Subscription {
             previous.endSubscription(false);
         }
         switch (EpochHistory.compareFollower(log.getEpochs(), log.getEndOffset(), leader.getResetOffset(), position)) {
-            case EpochHistory.Verdict.Continue() -> {
+            case EpochHistory.Comparison.Continue() -> {
                 sentEpoch = position.epoch();
                 sentOffset = position.endOffset();
                 follower.setSubscription(this);
@@ -72,11 +72,11 @@ final class Subscription {
                 offerHighWatermark();
                 leader.onSubscribed(follower, position);
             }
-            case EpochHistory.Verdict.Truncate(LogPosition epochEnd) -> {
+            case EpochHistory.Comparison.Truncate(LogPosition epochEnd) -> {
                 PullProtocol.writePosition(stream.startMessage(PullProtocol.TRUNCATE, handle), epochEnd);
                 endSubscription(false);
             }
-            case EpochHistory.Verdict.Reset() -> resetFollower();
+            case EpochHistory.Comparison.Reset() -> resetFollower();
         }
     }
 
@@ -138,12 +138,12 @@ final class Subscription {
         }
     }
 
-    /** Writes the next markers and one range of cached batches, and queues the subscription again if more remain. */
+    /** Writes the next epoch markers and one range of cached batches, and queues the subscription again if more remain. */
     void writeEntries() {
         if (ended || resetting) {
             return;
         }
-        writeMarkers();
+        writeEpochMarkers();
         if (sentOffset < log.getEndOffset()) {
             TailRange range = sentOffset < log.getStartOffset()
                     ? null
@@ -214,20 +214,23 @@ final class Subscription {
         }
     }
 
-    private void writeMarkers() {
+    private void writeEpochMarkers() {
         while (sentEpoch != leader.getLeaderEpoch()) {
-            EpochStart marker = EpochHistory.findNextMarker(log.getEpochs(), sentEpoch);
-            if (marker != null && marker.startOffset() < sentOffset) {
+            EpochStart epochMarker = EpochHistory.findNextEpochMarker(log.getEpochs(), sentEpoch);
+            if (epochMarker != null && epochMarker.startOffset() < sentOffset) {
                 throw new IllegalStateException(
                         "The follower of partition=%s is at epoch=%d, offset=%d, beyond the next marker %s"
-                                .formatted(log.getPartitionId(), sentEpoch, sentOffset, marker));
+                                .formatted(log.getPartitionId(), sentEpoch, sentOffset, epochMarker));
             }
-            // Below the start offset, markers may have been dropped with their segments.
-            if (marker == null || marker.startOffset() != sentOffset || sentOffset < log.getStartOffset()) {
+            // Below the start offset, epoch markers may have been dropped with their segments.
+            if (epochMarker == null || epochMarker.startOffset() != sentOffset || sentOffset < log.getStartOffset()) {
                 return;
             }
-            stream.getFrame().writeByte(PullProtocol.MARKER).writeInt(handle).writeInt(marker.epoch());
-            sentEpoch = marker.epoch();
+            stream.getFrame()
+                    .writeByte(PullProtocol.EPOCH_MARKER)
+                    .writeInt(handle)
+                    .writeInt(epochMarker.epoch());
+            sentEpoch = epochMarker.epoch();
         }
     }
 

@@ -1,7 +1,7 @@
 package io.tierlog.server;
 
 import io.tierlog.broker.LogService;
-import io.tierlog.broker.group.LogServiceShard;
+import io.tierlog.broker.group.OffsetsTopicAccess;
 import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.server.api.BrokerServices;
@@ -23,7 +23,7 @@ public final class KafkaServer {
             List<LogService> connectionLoopServices,
             ListenerConfig config)
             throws IOException {
-        GroupCoordinator coordinator = LogServiceShard.startCoordinator(
+        GroupCoordinator coordinator = OffsetsTopicAccess.startCoordinator(
                 broker.environment(),
                 CoordinatorConfig.createDefault(),
                 broker.config().nodeId(),

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** The data directory of a broker. */
 public final class DiskStorage implements LocalStorage {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DiskStorage.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DiskStorage.class);
 
     private final DataDirectory directory;
     private final List<ShardLogStore> stores;
@@ -73,7 +73,7 @@ public final class DiskStorage implements LocalStorage {
                     ? newer
                     : new IOException(e.getMessage(), e.getCause());
         }
-        LOGGER.info(
+        LOG.info(
                 "Recovered the local logs: logBytes={}, durationMs={}",
                 storage.getLogBytes(),
                 (environment.clock().getMonotonicNanos() - startNanos) / 1_000_000);
@@ -160,7 +160,7 @@ public final class DiskStorage implements LocalStorage {
         try {
             ShardRecovery.Result result = ShardRecovery.recoverShard(context, paths);
             if (result.damage() != null) {
-                LOGGER.error("Synced writes may be missing, because in {} {}", paths.walDirectory(), result.damage());
+                LOG.error("Synced writes may be missing, because in {} {}", paths.walDirectory(), result.damage());
             }
             return result;
         } catch (IOException e) {

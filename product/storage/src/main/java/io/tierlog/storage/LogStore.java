@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 /** The replica logs of one shard, with their shared WAL and tail cache. Owned by the shard's event loop. */
 public interface LogStore {
     /** Returns the existing logs in partition order. */
-    List<ReplicaLog> getLogs();
+    List<LocalLog> getLogs();
 
     /** Returns the log of a partition, and creates an empty one if none exists. This costs no disk call and no sync. */
-    ReplicaLog openLog(PartitionId partitionId);
+    LocalLog openLog(PartitionId partitionId);
 
     /**
      * Returns whether batches of {@code sizeBytes} in all fit into the tail cache and the WAL now. An append requires it;

@@ -31,11 +31,11 @@ class LogStoreTest {
     @Test
     void commitsManyPartitionsWithOneSyncAndIsSilentWhenIdle() {
         long previousSyncCount = fixture.disk.getSyncCount();
-        List<ReplicaLog> logs = IntStream.range(1, 51)
+        List<LocalLog> logs = IntStream.range(1, 51)
                 .mapToObj(index -> fixture.store.openLog(new PartitionId(new UUID(3, 4), index)))
                 .toList();
-        for (ReplicaLog log : logs) {
-            log.appendMarker(0);
+        for (LocalLog log : logs) {
+            log.appendEpochMarker(0);
             log.appendAsLeader(TestBatches.createBatch(10));
         }
         fixture.simulation.runUntil(

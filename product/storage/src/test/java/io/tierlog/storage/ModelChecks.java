@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 final class ModelChecks {
     private ModelChecks() {}
 
-    static void checkProducer(ReplicaLog log, ModelLog model, long producerId) {
+    static void checkProducer(LocalLog log, ModelLog model, long producerId) {
         List<ModelLog.Batch> batches = model.getProducerBatches(producerId);
         int epoch = batches.isEmpty() ? 0 : batches.getLast().producerEpoch();
         int nextSequence = batches.isEmpty()
@@ -38,7 +38,7 @@ final class ModelChecks {
     }
 
     /** Returns whether a random range of {@code segment} was in the tail cache. */
-    static boolean checkTailRead(ReplicaLog log, ModelLog.Segment segment, RandomGenerator random) {
+    static boolean checkTailRead(LocalLog log, ModelLog.Segment segment, RandomGenerator random) {
         long offset = random.nextLong(segment.getStartOffset(), segment.getEndOffset());
         long limitOffset = drawLimitOffset(segment, offset, random);
         int maxBytes = random.nextInt(8000);

@@ -46,7 +46,7 @@ record ModelLog(long endOffset, List<EpochStart> epochs, List<Segment> segments,
     }
 
     /** Returns a comparable description of a real log; {@link #describeState} gives the expected one. */
-    static List<Object> describeLog(ReplicaLog log) {
+    static List<Object> describeLog(LocalLog log) {
         List<Object> values = new ArrayList<>(List.of(log.getStartOffset(), log.getEndOffset(), log.getEpochs()));
         for (LocalSegment segment : log.getSegments()) {
             values.add(List.of(
@@ -115,7 +115,7 @@ record ModelLog(long endOffset, List<EpochStart> epochs, List<Segment> segments,
         return new ModelLog(endOffset, epochs, closed, producerBatches);
     }
 
-    ModelLog appendMarker(int epoch) {
+    ModelLog appendEpochMarker(int epoch) {
         return new ModelLog(
                 endOffset,
                 addElement(epochs, new EpochStart(epoch, endOffset)),
@@ -136,7 +136,7 @@ record ModelLog(long endOffset, List<EpochStart> epochs, List<Segment> segments,
         return new ModelLog(
                 position.endOffset(),
                 epochs.stream()
-                        .filter(marker -> marker.epoch() <= position.epoch())
+                        .filter(epochMarker -> epochMarker.epoch() <= position.epoch())
                         .toList(),
                 result,
                 producerBatches.stream().filter(isRetained).toList());
@@ -159,7 +159,7 @@ record ModelLog(long endOffset, List<EpochStart> epochs, List<Segment> segments,
         }
         long startOffset = result.isEmpty() ? endOffset : result.getFirst().getStartOffset();
         long oldCount = epochs.stream()
-                .filter(marker -> marker.startOffset() < startOffset)
+                .filter(epochMarker -> epochMarker.startOffset() < startOffset)
                 .count();
         return new ModelLog(
                 endOffset, epochs.stream().skip(Math.max(0, oldCount - 1)).toList(), result, producerBatches);

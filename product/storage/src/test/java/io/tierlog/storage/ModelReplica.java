@@ -18,14 +18,14 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 
 /** Applies random changes to one log and to its model, and remembers which model states a crash may leave. */
-final class ModelReplica implements ReplicaLog.Listener {
+final class ModelReplica implements LocalLog.Listener {
     private static final int PRODUCER_COUNT = 3;
 
     /** A model state, and the highest offset that was declared committed while the log had it. */
     private record Version(ModelLog model, long committedOffset) {}
 
     final PartitionId partitionId;
-    ReplicaLog log;
+    LocalLog log;
     int damageReportCount;
 
     private final RandomGenerator random;
@@ -100,8 +100,8 @@ final class ModelReplica implements ReplicaLog.Listener {
             log.closeSegment();
             log.deleteSegmentsBelow(Long.MAX_VALUE);
         } else if (choice < 6 || log.getLastEpoch() == LogPosition.NO_EPOCH) {
-            log.appendMarker(nextEpoch);
-            addVersion(getModel().appendMarker(nextEpoch++), getCommittedOffset());
+            log.appendEpochMarker(nextEpoch);
+            addVersion(getModel().appendEpochMarker(nextEpoch++), getCommittedOffset());
         } else if (choice < 11) {
             log.closeSegment();
             addVersion(getModel().closeSegment(), getCommittedOffset());

@@ -8,7 +8,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.system.SystemEnvironment;
+import io.tierlog.runtime.system.SystemEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ class RealDiskTest {
     private record LogWriter(
             EventLoop loop,
             LogStore store,
-            ReplicaLog log,
+            LocalLog log,
             ByteBuf expectedBatches,
             int maxValueBytes,
             CompletableFuture<Void> synced) {}
@@ -62,14 +62,14 @@ class RealDiskTest {
                 for (int index = 0; index < logCount; index++) {
                     PartitionId partitionId = new PartitionId(TOPIC_ID, index);
                     LogStore store = storage.getLogStore(partitionId.getShardIndex(shardCount));
-                    ReplicaLog log = callOnLoop(loop, () -> store.openLog(partitionId));
+                    LocalLog log = callOnLoop(loop, () -> store.openLog(partitionId));
                     assertThat(readLog(loop, log)).isEqualTo(expectedLogs.get(index));
                     writers.add(new LogWriter(
                             loop, store, log, expectedLogs.get(index), maxValueBytes, new CompletableFuture<>()));
                 }
 
                 loop.execute(() -> writers.forEach(writer -> {
-                    writer.log().appendMarker(writer.log().getLastEpoch() + 1);
+                    writer.log().appendEpochMarker(writer.log().getLastEpoch() + 1);
                     appendBatches(writer, writer.log().getEndOffset() + batchCount);
                 }));
                 for (LogWriter writer : writers) {
@@ -84,7 +84,7 @@ class RealDiskTest {
 
     /** Appends one batch per task of the event loop, so that the batches of all logs alternate in the WAL. */
     private void appendBatches(LogWriter writer, long endOffset) {
-        ReplicaLog log = writer.log();
+        LocalLog log = writer.log();
         byte[] value = new byte[random.nextInt(writer.maxValueBytes())];
         random.nextBytes(value);
         ByteBuf batch = TestBatches.createBatch(Compression.NONE, -1, -1, -1, value, 1);
@@ -102,7 +102,7 @@ class RealDiskTest {
             writer.loop().execute(() -> appendBatches(writer, endOffset));
             return;
         }
-        log.setListener(new ReplicaLog.Listener() {
+        log.setListener(new LocalLog.Listener() {
             @Override
             public void onSynced() {
                 if (log.getSyncedPosition().endOffset() == endOffset) {
@@ -117,7 +117,7 @@ class RealDiskTest {
         });
     }
 
-    private static ByteBuf readLog(EventLoop loop, ReplicaLog log) throws Exception {
+    private static ByteBuf readLog(EventLoop loop, LocalLog log) throws Exception {
         ByteBuf actual = Unpooled.buffer();
         for (LocalSegment segment : callOnLoop(loop, () -> List.copyOf(log.getSegments()))) {
             SegmentReader reader = callOnLoop(loop, () -> log.openSegment(segment, segment.getEndOffset()))

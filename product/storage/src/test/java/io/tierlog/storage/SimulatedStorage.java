@@ -28,11 +28,11 @@ final class SimulatedStorage {
     final SimulatedDisk disk = node.getDisk();
     LocalStorage storage;
     LogStore store;
-    ReplicaLog log;
+    LocalLog log;
 
     SimulatedStorage() throws IOException {
         restartNode();
-        log.appendMarker(1);
+        log.appendEpochMarker(1);
     }
 
     static LocalStorage openStorage(NodeEnvironment environment, StorageConfig config) throws IOException {
@@ -54,7 +54,7 @@ final class SimulatedStorage {
     }
 
     /** Appends one batch in a WAL write of its own. */
-    void appendSynced(ReplicaLog target, ByteBuf batch) {
+    void appendSynced(LocalLog target, ByteBuf batch) {
         simulation.runUntil(() -> store.hasAppendCapacity(batch.readableBytes()));
         target.appendAsLeader(batch);
         simulation.runUntil(() -> target.getSyncedPosition().endOffset() == target.getEndOffset());

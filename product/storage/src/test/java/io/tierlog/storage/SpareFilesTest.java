@@ -94,7 +94,7 @@ class SpareFilesTest {
         fixture.node.stallWorkers(name -> name.startsWith("file-deletion"));
         fixture.log.delete();
         fixture.log = fixture.store.openLog(SimulatedStorage.PARTITION);
-        fixture.log.appendMarker(2);
+        fixture.log.appendEpochMarker(2);
         fixture.appendSynced(200, 1000);
 
         assertThat(fixture.findFiles("logs", ".spare")).hasSize(1);

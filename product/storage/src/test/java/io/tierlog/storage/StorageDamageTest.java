@@ -84,7 +84,7 @@ class StorageDamageTest {
             assertThat(fixture.storage.isDamaged())
                     .as("restartCount=%d", restartCount)
                     .isFalse();
-            fixture.log.appendMarker(restartCount + 2);
+            fixture.log.appendEpochMarker(restartCount + 2);
             fixture.appendSynced(8, 100);
         }
     }
@@ -174,7 +174,7 @@ class StorageDamageTest {
     @Test
     void truncatesExactlyWhenOnlyTheIndexIsCorrupt() throws IOException {
         fixture.appendSynced(10, 300);
-        fixture.log.appendMarker(2);
+        fixture.log.appendEpochMarker(2);
         fixture.simulation.await(fixture.store.writeCheckpoint());
         LocalSegment segment = fixture.log.getSegments().getFirst();
         fixture.disk.corruptFile(segment.getPath(), segment.getSizeBytes() + 30);

@@ -50,8 +50,8 @@ class WalBypassTest {
         fixture.node.stallWorkers(name -> name.startsWith("checkpoint"));
         fixture.appendSynced(1, 10);
         // Replay must write the small batch before it reaches the large one, to make space in the 64 KiB ring.
-        ReplicaLog other = fixture.store.openLog(new PartitionId(new UUID(3, 4), 0));
-        other.appendMarker(1);
+        LocalLog other = fixture.store.openLog(new PartitionId(new UUID(3, 4), 0));
+        other.appendEpochMarker(1);
         for (int index = 0; index < 20; index++) {
             fixture.appendSynced(other, TestBatches.createBatch(10));
         }

@@ -40,9 +40,9 @@ public final class BrokerTiering {
                 new StoreHealth(environment.clock(), environment.metrics()));
         this.storage = storage;
         this.diskMonitor = new DiskMonitor(environment, config, storage, loop);
-        this.uploadResources = new UploadResources(context, diskMonitor::areUploadsUrgent);
-        this.coldReads = new ColdReads(context, loop, diskMonitor::areUploadsUrgent);
-        this.scrubber = new Scrubber(context, coldReads, uploadResources, diskMonitor::areUploadsUrgent);
+        this.uploadResources = new UploadResources(context, diskMonitor::hasUploadPriority);
+        this.coldReads = new ColdReads(context, loop, diskMonitor::hasUploadPriority);
+        this.scrubber = new Scrubber(context, coldReads, uploadResources, diskMonitor::hasUploadPriority);
         this.verifier = new HistoryVerifier(context, loop, coldReads);
     }
 

@@ -4,7 +4,7 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
@@ -45,11 +45,11 @@ final class TieringScheduler implements ShardTiering {
     final LongAdder refusedWriteCount;
 
     private final LongAdder earlyEvictedBytes;
-    private final Set<TieredReplica> replicas = new LinkedHashSet<>();
-    private final TreeMap<Deadline, TieredReplica> replicasByDeadline =
+    private final Set<ScheduledPartitionTiering> replicas = new LinkedHashSet<>();
+    private final TreeMap<Deadline, ScheduledPartitionTiering> replicasByDeadline =
             new TreeMap<>(Comparator.comparingLong(Deadline::clusterTimeMs).thenComparing(Deadline::partitionId));
     private final Map<PartitionId, Deadline> deadlines = new HashMap<>();
-    private final Set<TieredReplica> changedReplicas = new LinkedHashSet<>();
+    private final Set<ScheduledPartitionTiering> changedReplicas = new LinkedHashSet<>();
     private MetadataImage image = MetadataImage.EMPTY;
     private boolean evaluationQueued;
     private boolean evaluationScheduled;
@@ -80,8 +80,8 @@ final class TieringScheduler implements ShardTiering {
     }
 
     @Override
-    public TieredLog openTieredLog(ReplicaLog log) {
-        TieredReplica replica = new TieredReplica(this, log);
+    public PartitionTiering openTieredLog(LocalLog log) {
+        ScheduledPartitionTiering replica = new ScheduledPartitionTiering(this, log);
         replicas.add(replica);
         return replica;
     }
@@ -91,7 +91,7 @@ final class TieringScheduler implements ShardTiering {
         image = newImage;
         while (!replicasByDeadline.isEmpty()
                 && replicasByDeadline.firstKey().clusterTimeMs() <= image.clusterTimeMs()) {
-            Map.Entry<Deadline, TieredReplica> entry = replicasByDeadline.pollFirstEntry();
+            Map.Entry<Deadline, ScheduledPartitionTiering> entry = replicasByDeadline.pollFirstEntry();
             deadlines.remove(entry.getKey().partitionId());
             evaluateSoon(entry.getValue());
         }
@@ -103,7 +103,7 @@ final class TieringScheduler implements ShardTiering {
     }
 
     /** Returns a live view. */
-    Collection<TieredReplica> getReplicas() {
+    Collection<ScheduledPartitionTiering> getReplicas() {
         return Collections.unmodifiableSet(replicas);
     }
 
@@ -112,7 +112,7 @@ final class TieringScheduler implements ShardTiering {
     }
 
     /** Evaluates {@code replica} at the end of this loop iteration. */
-    void evaluateSoon(TieredReplica replica) {
+    void evaluateSoon(ScheduledPartitionTiering replica) {
         changedReplicas.add(replica);
         if (!evaluationQueued) {
             evaluationQueued = true;
@@ -124,7 +124,7 @@ final class TieringScheduler implements ShardTiering {
     }
 
     /** Evaluates {@code replica} within {@link #LOG_CHANGE_DELAY}. */
-    void evaluateAfterLogChange(TieredReplica replica) {
+    void evaluateAfterLogChange(ScheduledPartitionTiering replica) {
         changedReplicas.add(replica);
         if (!evaluationScheduled) {
             evaluationScheduled = true;
@@ -141,7 +141,7 @@ final class TieringScheduler implements ShardTiering {
     }
 
     /** Replaces the deadline of {@code replica}; {@link Long#MAX_VALUE} is none. */
-    void setDeadline(TieredReplica replica, long clusterTimeMs) {
+    void setDeadline(ScheduledPartitionTiering replica, long clusterTimeMs) {
         PartitionId partitionId = replica.getPartitionId();
         Deadline previous = deadlines.get(partitionId);
         if (previous != null) {
@@ -158,16 +158,16 @@ final class TieringScheduler implements ShardTiering {
         }
     }
 
-    void removeReplica(TieredReplica replica) {
+    void removeReplica(ScheduledPartitionTiering replica) {
         setDeadline(replica, Long.MAX_VALUE);
         replicas.remove(replica);
         changedReplicas.remove(replica);
     }
 
     private void evaluateChangedReplicas() {
-        List<TieredReplica> evaluatedReplicas = List.copyOf(changedReplicas);
+        List<ScheduledPartitionTiering> evaluatedReplicas = List.copyOf(changedReplicas);
         changedReplicas.clear();
-        evaluatedReplicas.forEach(TieredReplica::evaluateState);
+        evaluatedReplicas.forEach(ScheduledPartitionTiering::evaluateState);
         evictEarly();
         diskMonitor.updatePressure();
     }
@@ -181,7 +181,7 @@ final class TieringScheduler implements ShardTiering {
         PriorityQueue<LocalEviction> candidates =
                 new PriorityQueue<>(Comparator.comparingLong(LocalEviction::getOldestCommitTimeMs));
         replicas.stream()
-                .map(TieredReplica::getEviction)
+                .map(ScheduledPartitionTiering::getEviction)
                 .filter(eviction -> eviction.getOldestCommitTimeMs() != Long.MAX_VALUE)
                 .forEach(candidates::add);
         while (excessBytes > 0 && !candidates.isEmpty()) {

@@ -31,7 +31,7 @@ public record TieringStatus(
 
     /** Returns {@link #timeUntilFullMs}, or -1 while uploads keep up: the backlog then grows only until segments close. */
     public long estimateTimeUntilFullMs(long uploadLagMs) {
-        return uploadLagMs >= MIN_SIGNIFICANT_LAG_MS || diskPressure >= DiskMonitor.URGENT_PRESSURE
+        return uploadLagMs >= MIN_SIGNIFICANT_LAG_MS || diskPressure >= DiskMonitor.UPLOAD_PRIORITY_PRESSURE
                 ? timeUntilFullMs
                 : -1;
     }

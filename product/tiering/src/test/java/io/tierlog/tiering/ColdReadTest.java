@@ -223,7 +223,7 @@ class ColdReadTest {
     @Test
     void storesTheProducerStateOfTheLastSegment() {
         TieringFixture fixture = new TieringFixture(1, 1);
-        TieredLog tieredLog = fixture.leader.tieredLogs.getFirst();
+        PartitionTiering tieredLog = fixture.leader.tieredLogs.getFirst();
         assertThat(fixture.simulation.await(tieredLog.readRemoteProducerSnapshot()))
                 .isEmpty();
         for (long producerId = 0; producerId < 100; producerId++) {
@@ -272,7 +272,7 @@ class ColdReadTest {
     }
 
     private static void checkTimestampQueries(TieringFixture fixture, List<TimestampMatch> records) {
-        TieredLog tieredLog = fixture.leader.tieredLogs.getFirst();
+        PartitionTiering tieredLog = fixture.leader.tieredLogs.getFirst();
         long startOffset = fixture.getRemoteLog(0).logStartOffset();
         Long batchBoundary = fixture.expectedBatches
                 .getFirst()

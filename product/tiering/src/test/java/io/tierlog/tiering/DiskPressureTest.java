@@ -63,7 +63,7 @@ class DiskPressureTest {
                 .get(partition)
                 .getWriteDelayMs(fixture.leader.shard.getDiskPressure(), VALUE_BYTES);
         nextWriteNanos[partition] = nowNanos + Math.max(intervalMs, delay) * MILLISECOND_NANOS;
-        if (delay == TieredLog.REFUSE_WRITE) {
+        if (delay == PartitionTiering.REFUSE_WRITE) {
             refusalCount++;
             return;
         }
@@ -124,7 +124,7 @@ class DiskPressureTest {
     void closesTheOpenSegmentOfAnIdleLeaderWhenAFollowerIsUnderPressure() {
         fixture.appendRecord(0, 100);
         fixture.leader.commitLog(0);
-        assertThat(fixture.leader.tieredLogs.getFirst().getWriteDelayMs(1, 0)).isEqualTo(TieredLog.REFUSE_WRITE);
+        assertThat(fixture.leader.tieredLogs.getFirst().getWriteDelayMs(1, 0)).isEqualTo(PartitionTiering.REFUSE_WRITE);
         simulation.runUntil(() -> fixture.getRemoteLog(0).endOffset() == 1, Duration.ofSeconds(1));
     }
 

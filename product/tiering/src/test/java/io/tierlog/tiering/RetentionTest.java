@@ -7,7 +7,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.Topic;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class RetentionTest {
     @Test
     void evictsAndExpiresAnIdlePartitionOnTime() {
         TieringFixture fixture = new TieringFixture(1, 1, "local.retention.ms=10000", "retention.ms=30000");
-        ReplicaLog log = fixture.leader.logs.getFirst();
+        LocalLog log = fixture.leader.logs.getFirst();
         fixture.writeSegments(0, 1, 3, 100);
         fixture.waitUntilUploaded();
         fixture.simulation.runFor(Duration.ofSeconds(9));
@@ -137,7 +137,7 @@ class RetentionTest {
     @Test
     void readsADamagedSegmentFromTheStoreAndEvictsIt() {
         TieringFixture fixture = new TieringFixture(8, 1);
-        ReplicaLog log = fixture.leader.logs.getFirst();
+        LocalLog log = fixture.leader.logs.getFirst();
         fixture.writeSegments(0, 4, 3, 100);
         fixture.waitUntilUploaded();
         fixture.leader.node.getDisk().corruptFile(log.getSegments().get(1).getPath(), 300);

@@ -10,9 +10,9 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.storage.DiskStorage;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.LocalStorage;
-import io.tierlog.storage.ReplicaLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -27,8 +27,8 @@ final class TestBroker {
     static final Path DIRECTORY = Path.of("/data");
 
     final SimulatedNode node;
-    final List<ReplicaLog> logs = new ArrayList<>();
-    final List<TieredLog> tieredLogs = new ArrayList<>();
+    final List<LocalLog> logs = new ArrayList<>();
+    final List<PartitionTiering> tieredLogs = new ArrayList<>();
     BrokerTiering tiering;
     ShardTiering shard;
     LocalStorage storage;
@@ -60,11 +60,11 @@ final class TestBroker {
         while (!storage.getLogStore(0).hasAppendCapacity(batch.readableBytes())) {
             fixture.simulation.runFor(Duration.ofMillis(1));
         }
-        ReplicaLog log = logs.get(partition);
+        LocalLog log = logs.get(partition);
         int epoch = RecordBatches.getLeaderEpoch(batch, 0);
         runOnShard(() -> {
             if (log.getLastEpoch() < epoch) {
-                log.appendMarker(epoch);
+                log.appendEpochMarker(epoch);
             }
             log.appendAsLeader(batch.copy());
         });
@@ -72,7 +72,7 @@ final class TestBroker {
 
     /** Raises the high watermark to the end of the log, once that is synced. */
     void commitLog(int partition) {
-        ReplicaLog log = logs.get(partition);
+        LocalLog log = logs.get(partition);
         fixture.simulation.runUntil(() -> log.getSyncedPosition().endOffset() == log.getEndOffset());
         runOnShard(() -> {
             log.advanceHighWatermark(log.getEndOffset());
@@ -129,9 +129,9 @@ final class TestBroker {
     }
 
     private void openReplica(PartitionId partitionId) {
-        ReplicaLog log = storage.getLogStore(0).openLog(partitionId);
-        TieredLog tieredLog = shard.openTieredLog(log);
-        log.setListener(new ReplicaLog.Listener() {
+        LocalLog log = storage.getLogStore(0).openLog(partitionId);
+        PartitionTiering tieredLog = shard.openTieredLog(log);
+        log.setListener(new LocalLog.Listener() {
             @Override
             public void onSynced() {}
 

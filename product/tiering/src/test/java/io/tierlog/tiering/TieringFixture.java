@@ -14,7 +14,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.simulatedio.SimulatedObjectStore;
 import io.tierlog.simulatedio.Simulation;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.scrub.ScrubConfig;
@@ -48,7 +48,7 @@ final class TieringFixture {
     /** For each partition, the batches by base offset. */
     final List<TreeMap<Long, ByteBuf>> expectedBatches = new ArrayList<>();
 
-    boolean commitsMarkers = true;
+    boolean commitsEpochMarkers = true;
 
     private long startCount;
 
@@ -89,10 +89,10 @@ final class TieringFixture {
         if (crash) {
             leader.restartProcess();
         } else {
-            leader.runOnShard(() -> leader.tieredLogs.forEach(TieredLog::stopLeading));
+            leader.runOnShard(() -> leader.tieredLogs.forEach(PartitionTiering::stopLeading));
         }
         registerBroker();
-        for (ReplicaLog log : leader.logs) {
+        for (LocalLog log : leader.logs) {
             PartitionId id = log.getPartitionId();
             controller.decideRequest(new ControllerRequest.ReportLog(
                     id,
@@ -218,7 +218,7 @@ final class TieringFixture {
     }
 
     private void checkNothingIsEvictedBeforeItsCommit() {
-        for (ReplicaLog log : leader.logs) {
+        for (LocalLog log : leader.logs) {
             if (log.getStartOffset()
                     > getRemoteLog(log.getPartitionId().index()).endOffset()) {
                 throw new AssertionError(
@@ -231,12 +231,12 @@ final class TieringFixture {
         for (int index = 0; index < leader.logs.size(); index++) {
             int partition = index;
             leader.runOnShard(() -> {
-                leader.logs.get(partition).appendMarker(getLeaderEpoch(partition));
+                leader.logs.get(partition).appendEpochMarker(getLeaderEpoch(partition));
                 leader.tieredLogs.get(partition).startLeading(getLeaderEpoch(partition));
             });
             leader.commitLog(partition);
-            if (commitsMarkers) {
-                leader.runOnShard(leader.tieredLogs.get(partition)::onMarkerCommitted);
+            if (commitsEpochMarkers) {
+                leader.runOnShard(leader.tieredLogs.get(partition)::onEpochMarkerCommitted);
             }
         }
     }

@@ -74,11 +74,11 @@ class UploadTest {
     void uploadsASegmentThatAMarkerClosedOnlyWhenTheMarkerIsCommitted() {
         fixture.appendRecord(0, 100);
         fixture.leader.commitLog(0);
-        fixture.commitsMarkers = false;
+        fixture.commitsEpochMarkers = false;
         fixture.changeEpoch(false);
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(store.getBucket().getKeys()).isEmpty();
-        fixture.leader.runOnShard(fixture.leader.tieredLogs.getFirst()::onMarkerCommitted);
+        fixture.leader.runOnShard(fixture.leader.tieredLogs.getFirst()::onEpochMarkerCommitted);
         fixture.waitUntilEvicted();
     }
 

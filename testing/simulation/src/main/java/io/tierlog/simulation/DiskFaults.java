@@ -4,8 +4,8 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /** Destroys data on one broker's disk, and on another's only after the cluster has made up for the first. */
 final class DiskFaults {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DiskFaults.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DiskFaults.class);
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -54,7 +54,7 @@ final class DiskFaults {
 
     /** Changes a byte of a segment file, or shortens it. */
     void damageSegment(SimulatedBroker broker, PartitionId partitionId) {
-        ReplicaLog log = broker.findLog(partitionId);
+        LocalLog log = broker.findLog(partitionId);
         if (log == null || log.getSegments().isEmpty()) {
             return;
         }
@@ -74,7 +74,7 @@ final class DiskFaults {
             return;
         }
         for (PartitionId partitionId : partitions) {
-            ReplicaLog log = broker.findLog(partitionId);
+            LocalLog log = broker.findLog(partitionId);
             damagedEndOffsets.merge(partitionId, log == null ? 0 : log.getEndOffset(), Math::max);
         }
         broker.getNode().losePower();
@@ -91,7 +91,7 @@ final class DiskFaults {
         long sizeBytes = disk.getFileSize(path);
         // A later copy of the disk would bring the damage back as a second fault.
         snapshots.computeIfAbsent(broker.getBrokerId(), brokerId -> disk.takeSnapshot());
-        LOGGER.info("Damaging {} on brokerId={}", path, broker.getBrokerId());
+        LOG.info("Damaging {} on brokerId={}", path, broker.getBrokerId());
         if (random.nextBoolean()) {
             disk.corruptFile(path, random.nextLong(sizeBytes));
         } else {

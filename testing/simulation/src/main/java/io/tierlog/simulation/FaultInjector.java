@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * is always present hides others. The only restraint is what the design tolerates: one bad disk at a time.
  */
 final class FaultInjector {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
+    private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
 
     /** What may happen. */
     private enum Kind {
@@ -131,7 +131,7 @@ final class FaultInjector {
         SimulatedNode node = broker.getNode();
         SimulatedNode otherNode = cluster.chooseElement(simulation.getNodes());
         SimulatedNetwork network = simulation.getNetwork();
-        LOGGER.info("Fault {} on {} (other={}, partition={})", kind, node, otherNode, partitionId);
+        LOG.info("Fault {} on {} (other={}, partition={})", kind, node, otherNode, partitionId);
         switch (kind) {
             case CRASH -> applyTemporarily(node::crash, broker::startBroker);
             case POWER_LOSS -> applyTemporarily(node::losePower, broker::startBroker);

@@ -12,8 +12,8 @@ import io.tierlog.simulation.client.SimulatedConsumer;
 import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * the whole history and clean its bucket. Some seeds add the destruction of every broker disk.
  */
 public final class SeedRun {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SeedRun.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
 
     private static final long MAX_EVENT_COUNT = 3_000_000;
 
@@ -111,7 +111,7 @@ public final class SeedRun {
             offsetsPartitions.forEach(
                     partitionId -> checker.getHistory(partitionId).allowDeletionBelow(Long.MAX_VALUE));
         }
-        LOGGER.info("Created partitions={} with settings={}", partitions, settings);
+        LOG.info("Created partitions={} with settings={}", partitions, settings);
     }
 
     private void runWithFaults() {
@@ -143,7 +143,7 @@ public final class SeedRun {
             simulation.runFor(Duration.ofSeconds(2));
             replayConsumer.seekRandomly();
         }
-        LOGGER.info("Ending the faults");
+        LOG.info("Ending the faults");
         faults.stopFaults();
         producers.forEach(SimulatedProducer::stopProducing);
         replayConsumer.stopConsuming();
@@ -157,7 +157,7 @@ public final class SeedRun {
 
     /** Writes once more, uploads everything, and reads the whole history. */
     private void checkHistory() {
-        LOGGER.info("Checking the history");
+        LOG.info("Checking the history");
         for (PartitionId partitionId : partitions) {
             new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(1);
             if (random.nextBoolean()) {
@@ -177,7 +177,7 @@ public final class SeedRun {
     }
 
     private void eraseDisksAfterFullStop() {
-        LOGGER.info("Stopping the cluster and erasing every broker");
+        LOG.info("Stopping the cluster and erasing every broker");
         partitions.forEach(partitionId -> cluster.flushPartition(partitionId, true));
         cluster.getBrokers().forEach(SimulatedBroker::stopGracefully);
         simulation.runFor(Duration.ofSeconds(1));
@@ -204,7 +204,7 @@ public final class SeedRun {
     }
 
     private void eraseDisksAndRecover() {
-        LOGGER.info("Killing and erasing every broker");
+        LOG.info("Killing and erasing every broker");
         partitions.forEach(
                 partitionId -> new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(3));
         eraseAllBrokers();
@@ -225,7 +225,7 @@ public final class SeedRun {
         List<SimulatedBroker> erasedBrokers = cluster.getBrokers().stream()
                 .filter(broker -> random.nextInt(3) == 0)
                 .toList();
-        LOGGER.info(
+        LOG.info(
                 "Restoring the controllers, without the disks of brokers {}",
                 erasedBrokers.stream().map(SimulatedBroker::getBrokerId).toList());
         cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
@@ -272,7 +272,7 @@ public final class SeedRun {
     }
 
     private void checkBucketCleanup() {
-        LOGGER.info("Waiting for the deletion of unreferenced objects");
+        LOG.info("Waiting for the deletion of unreferenced objects");
         if (random.nextBoolean()) {
             UUID topicId = partitions.getFirst().topicId();
             // Clients that still wait for an answer need the topic to exist.
@@ -304,7 +304,7 @@ public final class SeedRun {
                                 partition.remoteLog().getEndPosition()));
             }
             for (SimulatedBroker broker : cluster.getBrokers()) {
-                ReplicaLog log = broker.findLog(partitionId);
+                LocalLog log = broker.findLog(partitionId);
                 if (log != null) {
                     text.append("    brokerId=%d start=%d highWatermark=%d end=%d synced=%s damaged=%s markers=%s%n"
                             .formatted(
@@ -318,7 +318,7 @@ public final class SeedRun {
                                             .map(LocalSegment::getStartOffset)
                                             .toList(),
                                     log.getEpochs().stream()
-                                            .map(marker -> marker.epoch() + "@" + marker.startOffset())
+                                            .map(epochMarker -> epochMarker.epoch() + "@" + epochMarker.startOffset())
                                             .toList()));
                 }
             }

@@ -34,6 +34,7 @@ class ModuleBoundaryTest {
     /** The product's modules; each may use only those before it. */
     private static final List<String> MODULES = List.of(
             "common",
+            "runtime",
             "objectstore",
             "metadata",
             "objectformat",
@@ -60,7 +61,7 @@ class ModuleBoundaryTest {
     };
 
     private static final ArchCondition<JavaClass> NONDETERMINISTIC_ACCESS = dependOnClassesThat(resideInAnyPackage(
-                            "io.tierlog.common.system..",
+                            "io.tierlog.runtime.system..",
                             "io.tierlog.objectstore.s3..",
                             "software.amazon..",
                             "org.apache.ratis..",

@@ -1,8 +1,8 @@
 package io.tierlog.benchmark.compare;
 
+import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.config.SecurityConfig;
-import io.tierlog.common.security.ClientSettings;
-import io.tierlog.common.security.ClusterSecret;
+import io.tierlog.runtime.security.ClientSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -77,7 +77,8 @@ public final class Comparison {
             throw new IllegalArgumentException(
                     "system=%s must be kafka, tierlog or NAME=DIRECTORY, with a unique name".formatted(system));
         }
-        Path defaultDirectory = system.equals(KAFKA) ? repository.resolve("benchmarks/benchmark/kafka-peer") : repository;
+        Path defaultDirectory =
+                system.equals(KAFKA) ? repository.resolve("benchmarks/benchmark/kafka-peer") : repository;
         systemDirectories.put(parts[0], parts.length == 2 ? Path.of(parts[1]).toAbsolutePath() : defaultDirectory);
     }
 

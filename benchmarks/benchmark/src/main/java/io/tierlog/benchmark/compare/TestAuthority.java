@@ -3,7 +3,7 @@ package io.tierlog.benchmark.compare;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tierlog.common.config.SecurityConfig;
-import io.tierlog.common.security.PrivateFiles;
+import io.tierlog.runtime.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import java.util.List;
 /** The JSON form of a list of runs. */
 public record ResultFile(int formatVersion, List<RunResult> runs) {
     private static final int FORMAT_VERSION = 1;
-    /** The output also has derived properties, such as a step's verdict, which reading ignores. */
+    /** The output also has derived properties, such as a step's outcome, which reading ignores. */
     private static final ObjectMapper MAPPER =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 

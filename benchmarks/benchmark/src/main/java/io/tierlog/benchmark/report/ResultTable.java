@@ -24,7 +24,7 @@ public final class ResultTable {
 
     private static final List<Column> LOAD_COLUMNS = List.of(
             createColumn("offered/s", StepResult::offeredRate),
-            new Column("verdict", step -> step.getVerdict().name()),
+            new Column("outcome", step -> step.getOutcome().name()),
             createColumn("records/s", step -> step.load().recordsPerSecond()),
             createColumn("MB/s", step -> step.load().megabytesPerSecond()),
             createColumn("p50", step -> step.load().latency().p50Ms()),

@@ -13,13 +13,13 @@ import java.util.stream.IntStream;
  */
 public record RunResult(String system, String workload, boolean search, List<StepResult> steps) {
     public boolean isVerified() {
-        return steps.stream().allMatch(step -> step.getVerdict() != StepResult.Verdict.VOID);
+        return steps.stream().allMatch(step -> step.getOutcome() != StepResult.Outcome.VOID);
     }
 
     /** Returns the passing step with the highest rate. A void run has none. */
     public Optional<StepResult> findHighestStep() {
         return steps.stream()
-                .filter(step -> isVerified() && step.getVerdict() == StepResult.Verdict.PASS)
+                .filter(step -> isVerified() && step.getOutcome() == StepResult.Outcome.PASS)
                 .max(Comparator.comparingDouble(StepResult::offeredRate));
     }
 

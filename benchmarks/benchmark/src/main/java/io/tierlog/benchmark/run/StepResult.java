@@ -24,7 +24,7 @@ public record StepResult(
         ReplayResult replay,
         Map<String, Double> clusterMetrics) {
 
-    public enum Verdict {
+    public enum Outcome {
         PASS,
         /** Too few windows met the latency limit. A closed loop has no such limit. */
         SLOW,
@@ -34,17 +34,17 @@ public record StepResult(
         VOID
     }
 
-    public Verdict getVerdict() {
+    public Outcome getOutcome() {
         if (!listViolations().isEmpty()) {
-            return Verdict.VOID;
+            return Outcome.VOID;
         }
         long passingCount = windows.stream()
                 .filter(window -> window.count() > 0 && window.p99Ms() <= latencyLimitMs)
                 .count();
         if (Double.isFinite(offeredRate) && passingCount < requiredWindowCount) {
-            return Verdict.SLOW;
+            return Outcome.SLOW;
         }
-        return load.uploadLag().growing() ? Verdict.UPLOAD_LAG : Verdict.PASS;
+        return load.uploadLag().growing() ? Outcome.UPLOAD_LAG : Outcome.PASS;
     }
 
     public List<String> listViolations() {

@@ -63,10 +63,10 @@ public final class WorkloadRunner {
                         method.getStepSeconds(steps.size()));
                 steps.add(step);
                 LOG.info(
-                        "{}: offeredRate={}, verdict={}, {}",
+                        "{}: offeredRate={}, outcome={}, {}",
                         system,
                         String.format(Locale.ROOT, "%.0f", step.offeredRate()),
-                        step.getVerdict(),
+                        step.getOutcome(),
                         step.load().latency());
                 progressListener.accept(createResult(system, steps));
                 rate = chooseNextRate(search, steps, generator.getTimeline().getCurrentSecond());
@@ -81,7 +81,7 @@ public final class WorkloadRunner {
 
     private OptionalDouble chooseNextRate(RateSearch search, List<StepResult> steps, int elapsedSeconds) {
         StepResult last = steps.getLast();
-        if (last.getVerdict() == StepResult.Verdict.VOID) {
+        if (last.getOutcome() == StepResult.Outcome.VOID) {
             return OptionalDouble.empty();
         }
         if (steps.size() < method.rates.size()) {
@@ -100,7 +100,7 @@ public final class WorkloadRunner {
                     method.timeLimitSeconds);
             return OptionalDouble.empty();
         }
-        return search.recordOutcome(last.offeredRate(), last.getVerdict() == StepResult.Verdict.PASS);
+        return search.recordOutcome(last.offeredRate(), last.getOutcome() == StepResult.Outcome.PASS);
     }
 
     private StepResult runStep(
@@ -133,8 +133,8 @@ public final class WorkloadRunner {
     }
 
     /**
-     * Returns whether the remaining windows cannot change the verdict, or the cluster is overloaded. It sees only the
-     * records delivered so far; the verdict itself is computed after the drain.
+     * Returns whether the remaining windows cannot change the outcome, or the cluster is overloaded. It sees only the
+     * records delivered so far; the outcome itself is computed after the drain.
      */
     private boolean isDecided(Timeline timeline, double rate, int startSecond, int currentSecond, int stepSeconds) {
         double recordsPerSecond = rate * loadConfig.getConsumerSetCount();

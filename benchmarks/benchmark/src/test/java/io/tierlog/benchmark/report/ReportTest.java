@@ -38,7 +38,7 @@ class ReportTest {
                 .getFirst();
         assertThat(merged.load().recordsPerSecond()).isEqualTo(2);
         assertThat(merged.load().latency().p50Ms()).isBetween(5.0, 5.1);
-        assertThat(merged.getVerdict()).isEqualTo(StepResult.Verdict.SLOW);
+        assertThat(merged.getOutcome()).isEqualTo(StepResult.Outcome.SLOW);
     }
 
     @Test

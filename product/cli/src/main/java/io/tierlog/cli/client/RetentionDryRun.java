@@ -3,7 +3,7 @@ package io.tierlog.cli.client;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.Units;
-import io.tierlog.common.system.ParallelCalls;
+import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.OperatorClient;

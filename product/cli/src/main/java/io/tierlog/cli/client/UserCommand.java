@@ -1,9 +1,9 @@
 package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.ClientCommand;
-import io.tierlog.common.security.ClientSettings;
-import io.tierlog.common.security.PrivateFiles;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.runtime.security.ClientSettings;
+import io.tierlog.runtime.security.PrivateFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;

@@ -7,7 +7,7 @@ import picocli.CommandLine;
 
 /** Keeps a started service alive until the JVM shuts down. */
 final class ForegroundService {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ForegroundService.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ForegroundService.class);
 
     private ForegroundService() {}
 
@@ -18,9 +18,9 @@ final class ForegroundService {
                 .addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {
                     try {
                         service.close();
-                        LOGGER.info("Stopped");
+                        LOG.info("Stopped");
                     } catch (Exception failure) {
-                        LOGGER.error("The graceful stop failed", failure);
+                        LOG.error("The graceful stop failed", failure);
                     } finally {
                         closed.countDown();
                     }

@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
 /** Runs one node until it gets a termination signal. */
 @Command(name = "server", description = "Run one broker or controller in the foreground. SIGTERM stops it gracefully.")
 public final class ServerCommand implements Callable<Integer> {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ServerCommand.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
 
     @Mixin
     ConfigOption configOption = new ConfigOption();
@@ -40,15 +40,15 @@ public final class ServerCommand implements Callable<Integer> {
             String probeName = config.role().name().toLowerCase(Locale.ROOT) + "-" + config.nodeId();
             List<BucketCheck.Problem> problems = BucketCheck.findProblems(store, probeName);
             if (problems.isEmpty()) {
-                LOGGER.info(
+                LOG.info(
                         "Bucket check: bucket={} has every required permission and feature",
                         config.store().bucket());
             }
             for (BucketCheck.Problem problem : problems) {
                 if (problem.severity() == BucketCheck.Severity.ERROR) {
-                    LOGGER.error("Bucket check: {}", problem.message());
+                    LOG.error("Bucket check: {}", problem.message());
                 } else {
-                    LOGGER.warn("Bucket check: {}", problem.message());
+                    LOG.warn("Bucket check: {}", problem.message());
                 }
             }
         }

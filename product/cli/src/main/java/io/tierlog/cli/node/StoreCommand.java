@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
         subcommands = {StoreCommand.Serve.class, StoreCommand.Proxy.class, StoreCommand.Faults.class})
 @SuppressWarnings("NullAway.Init")
 public final class StoreCommand {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StoreCommand.class);
+    private static final Logger LOG = LoggerFactory.getLogger(StoreCommand.class);
 
     private StoreCommand() {}
 
@@ -63,7 +63,7 @@ public final class StoreCommand {
             EmbeddedStore store = EmbeddedStore.start(directory, bucket, port + 1);
             FaultProxy proxy = FaultProxy.start(port, List.of(store.getEndpoint()));
             proxy.setRules(rules);
-            LOGGER.info("Serving directory={} at endpoint={}", directory, proxy.getEndpoint());
+            LOG.info("Serving directory={} at endpoint={}", directory, proxy.getEndpoint());
             return ForegroundService.runUntilSignal(() -> {
                 proxy.close();
                 store.close();
@@ -101,7 +101,7 @@ public final class StoreCommand {
             List<FaultRule> rules = faultOptions.createRules(commandSpec);
             FaultProxy proxy = FaultProxy.start(new Endpoint(host, port), backends);
             proxy.setRules(rules);
-            LOGGER.info("Forwarding endpoint={} to backends={}", proxy.getEndpoint(), backends);
+            LOG.info("Forwarding endpoint={} to backends={}", proxy.getEndpoint(), backends);
             return ForegroundService.runUntilSignal(proxy);
         }
     }

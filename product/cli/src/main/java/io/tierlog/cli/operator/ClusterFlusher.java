@@ -5,7 +5,7 @@ import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.cli.support.Polling;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
-import io.tierlog.common.system.ParallelCalls;
+import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
 import io.tierlog.server.operator.FlushResult;

@@ -2,8 +2,8 @@ package io.tierlog.cli.placement;
 
 import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.common.PartitionId;
-import io.tierlog.common.system.ParallelCalls;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;

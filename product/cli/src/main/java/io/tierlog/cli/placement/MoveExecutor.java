@@ -6,7 +6,7 @@ import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.Units;
-import io.tierlog.common.system.ParallelCalls;
+import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.server.operator.PlacementDescription;

@@ -2,7 +2,7 @@ package io.tierlog.cli.support;
 
 import io.tierlog.common.RequestException;
 import io.tierlog.common.config.NodeConfig;
-import io.tierlog.common.security.ClientSettings;
+import io.tierlog.runtime.security.ClientSettings;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;

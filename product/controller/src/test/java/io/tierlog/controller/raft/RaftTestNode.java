@@ -1,9 +1,9 @@
 package io.tierlog.controller.raft;
 
-import io.tierlog.common.system.FileSystemDisk;
-import io.tierlog.common.system.SystemEnvironment;
 import io.tierlog.controller.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.runtime.system.FileSystemDisk;
+import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

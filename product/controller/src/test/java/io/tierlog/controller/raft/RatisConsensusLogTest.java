@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.common.Endpoint;
-import io.tierlog.common.system.FileSystemDisk;
-import io.tierlog.common.system.SystemEnvironment;
 import io.tierlog.controller.raft.MemberReport.Role;
+import io.tierlog.runtime.system.FileSystemDisk;
+import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * valid. Each client connection goes to the next back end that accepts a connection. Thread-safe.
  */
 public final class FaultProxy implements FaultControl, AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FaultProxy.class);
+    private static final Logger LOG = LoggerFactory.getLogger(FaultProxy.class);
     private static final int ACCEPT_BACKLOG = 4096;
     private static final int MAX_HELD_REQUEST_COUNT = 1024;
 
@@ -147,7 +147,7 @@ public final class FaultProxy implements FaultControl, AutoCloseable {
                 }
             } catch (IOException failure) {
                 if (listener.isOpen()) {
-                    LOGGER.warn("Cannot accept a connection on endpoint={}: {}", endpoint, failure.toString());
+                    LOG.warn("Cannot accept a connection on endpoint={}: {}", endpoint, failure.toString());
                 }
             }
         }
@@ -161,7 +161,7 @@ public final class FaultProxy implements FaultControl, AutoCloseable {
                 keepAlive = session.serveRequest();
             } while (keepAlive);
         } catch (IOException | InterruptedException failure) {
-            LOGGER.debug("Connection ended: {}", failure.toString());
+            LOG.debug("Connection ended: {}", failure.toString());
         }
     }
 }

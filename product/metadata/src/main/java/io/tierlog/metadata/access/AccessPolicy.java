@@ -1,7 +1,7 @@
 package io.tierlog.metadata.access;
 
-import io.tierlog.common.security.ClusterSecret;
-import io.tierlog.common.security.NodeSecurity;
+import io.tierlog.common.config.ClusterSecret;
+import io.tierlog.common.config.SecurityConfig;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -43,11 +43,8 @@ public final class AccessPolicy {
     }
 
     /** Returns the policy of a node, or null if the node does not authenticate. */
-    public static @Nullable AccessPolicy createForNode(NodeSecurity security) {
-        ClusterSecret secret = security.secret();
-        return secret == null
-                ? null
-                : new AccessPolicy(secret, security.config().superUsers());
+    public static @Nullable AccessPolicy createForNode(SecurityConfig config, @Nullable ClusterSecret secret) {
+        return secret == null ? null : new AccessPolicy(secret, config.superUsers());
     }
 
     public static ScramCredential createCredential(

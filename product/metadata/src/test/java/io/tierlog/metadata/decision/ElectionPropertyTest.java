@@ -44,7 +44,7 @@ class ElectionPropertyTest {
 
     private record ModelRecord(int epoch, long value) {}
 
-    /** A log as its last marker epoch, its end offset and its records by offset. */
+    /** A log as its last epoch marker epoch, its end offset and its records by offset. */
     private record ModelLog(int epoch, long endOffset, TreePMap<Long, ModelRecord> records) {
         static final ModelLog EMPTY = new ModelLog(LogPosition.NO_EPOCH, 0, TreePMap.empty());
     }

@@ -2,9 +2,9 @@ package io.tierlog.objectstore.s3;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Threads;
-import io.tierlog.common.system.ThreadPriorities;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
+import io.tierlog.runtime.system.ThreadPriorities;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

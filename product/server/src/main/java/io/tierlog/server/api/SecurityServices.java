@@ -3,8 +3,8 @@ package io.tierlog.server.api;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
-import io.tierlog.common.security.NodeSecurity;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.server.network.ListenerSecurity;
 import io.tierlog.server.session.ClientQuotas;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,7 +19,8 @@ public record SecurityServices(
     /** Creates the services; called during start-up. */
     public static SecurityServices create(NodeEnvironment environment, NodeSecurity security) {
         return new SecurityServices(
-                ListenerSecurity.createDefault(security.tls(), AccessPolicy.createForNode(security)),
+                ListenerSecurity.createDefault(
+                        security.tls(), AccessPolicy.createForNode(security.config(), security.secret())),
                 new ClientQuotas(environment.clock(), environment.metrics()),
                 environment.threads().createWorker("password", 2, Threads.Priority.LIVE),
                 environment.metrics().createCounter("client_authentication_failures_total", "SASL logins that failed"));

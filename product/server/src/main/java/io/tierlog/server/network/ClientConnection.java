@@ -7,7 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.tierlog.common.security.TlsIdentitySource;
+import io.tierlog.runtime.security.TlsIdentitySource;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package io.tierlog.server.network;
 
-import io.tierlog.common.security.TlsIdentitySource;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.runtime.security.TlsIdentitySource;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.system.NettyEventLoop;
+import io.tierlog.runtime.system.NettyEventLoop;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -45,7 +45,7 @@ final class ListenerShard {
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final LinkedHashSet<ClientConnection> budgetWaiters = new LinkedHashSet<>();
     private final ArrayDeque<ClientConnection> flushQueue = new ArrayDeque<>();
-    private final ArrayDeque<ClientConnection> urgentFlushQueue = new ArrayDeque<>();
+    private final ArrayDeque<ClientConnection> immediateFlushQueue = new ArrayDeque<>();
     private final Runnable flushTask = this::flushConnections;
 
     private long coarseNanos;
@@ -127,7 +127,7 @@ final class ListenerShard {
      * acknowledgement may wait: the round trip limits the rate of a producer with several requests in flight.
      */
     void scheduleFlush(ClientConnection connection) {
-        (connection.awaitsSingleAcknowledgement() ? flushQueue : urgentFlushQueue).addLast(connection);
+        (connection.awaitsSingleAcknowledgement() ? flushQueue : immediateFlushQueue).addLast(connection);
         queueFlushTask();
     }
 
@@ -147,7 +147,7 @@ final class ListenerShard {
 
     void close() {
         closed = true;
-        flushFirst(urgentFlushQueue, urgentFlushQueue.size());
+        flushFirst(immediateFlushQueue, immediateFlushQueue.size());
         flushFirst(flushQueue, flushQueue.size());
         List.copyOf(connections).forEach(ClientConnection::close);
         readBuffer.release();
@@ -215,13 +215,13 @@ final class ListenerShard {
     }
 
     private void flushConnections() {
-        flushFirst(urgentFlushQueue, urgentFlushQueue.size());
+        flushFirst(immediateFlushQueue, immediateFlushQueue.size());
         flushFirst(
                 flushQueue, Math.min(flushQueue.size(), MIN_FLUSHES_PER_POLL + flushQueue.size() / FLUSH_QUEUE_PARTS));
         while (!budgetWaiters.isEmpty() && requestBudget.hasCapacity()) {
             budgetWaiters.removeFirst().scheduleFlush();
         }
-        flushTaskQueued = !urgentFlushQueue.isEmpty() || !flushQueue.isEmpty();
+        flushTaskQueued = !immediateFlushQueue.isEmpty() || !flushQueue.isEmpty();
         if (flushTaskQueued) {
             // Unlike a task, a timer runs only after the next poll.
             eventLoop.schedule(0, flushTask);

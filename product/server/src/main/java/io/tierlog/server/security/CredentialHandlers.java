@@ -1,7 +1,7 @@
 package io.tierlog.server.security;
 
 import io.tierlog.common.RequestException;
-import io.tierlog.common.security.ClusterSecret;
+import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.AccessPolicy;

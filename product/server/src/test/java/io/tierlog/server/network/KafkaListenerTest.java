@@ -3,8 +3,8 @@ package io.tierlog.server.network;
 import static io.tierlog.server.network.ScriptedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.io.Worker;
-import io.tierlog.common.security.ClusterSecret;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.server.network.ScriptedServer.Request;
 import java.io.ByteArrayOutputStream;

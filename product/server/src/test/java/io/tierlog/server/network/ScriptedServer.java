@@ -7,7 +7,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.system.SystemEnvironment;
+import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

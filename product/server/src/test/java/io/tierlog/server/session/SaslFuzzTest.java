@@ -2,7 +2,7 @@ package io.tierlog.server.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.common.security.ClusterSecret;
+import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.access.ScramIdentity;

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class DataDirectory {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
     private final NodeEnvironment environment;
     private final Disk disk;
@@ -64,7 +64,7 @@ public final class DataDirectory {
             // The directory of the logs is created after the first metadata.
             boolean isDamaged = e instanceof CorruptDataException || disk.exists(logsDirectory);
             if (isDamaged) {
-                LOGGER.error(
+                LOG.error(
                         "The logs in {} are unusable, because their metadata is lost: {}",
                         config.directory(),
                         e.toString());
@@ -180,6 +180,6 @@ public final class DataDirectory {
         }
         disk.syncDirectory(target);
         disk.syncDirectory(directory);
-        LOGGER.warn("Moved {} files that recovery could not use from {} to {}", names.size(), directory, target);
+        LOG.warn("Moved {} files that recovery could not use from {} to {}", names.size(), directory, target);
     }
 }

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** Writes a segment's replacement to a temporary file, and renames it in order with the shard's other file changes. */
 final class FileRepair implements SegmentRepair {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FileRepair.class);
+    private static final Logger LOG = LoggerFactory.getLogger(FileRepair.class);
 
     private final ShardLogStore store;
     private final Segment segment;
@@ -80,7 +80,7 @@ final class FileRepair implements SegmentRepair {
                     // A reader of the old file must not report its damage again.
                     segment.file.invalidateReaders();
                     segment.isDamaged = false;
-                    LOGGER.info("Repaired segment file {}", segment.getPath());
+                    LOG.info("Repaired segment file {}", segment.getPath());
                     result.complete(null);
                 });
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface LogChange {
     record Create(PartitionId partitionId) implements LogChange {}
 
-    record Marker(int epoch) implements LogChange {}
+    record EpochMarker(int epoch) implements LogChange {}
 
     record CloseSegment() implements LogChange {}
 
@@ -33,7 +33,7 @@ sealed interface LogChange {
         ByteBuf output = Unpooled.buffer(32).writeInt(logId);
         switch (change) {
             case Create(PartitionId partitionId) -> IdCodec.writePartitionId(output.writeByte(1), partitionId);
-            case Marker(int epoch) -> output.writeByte(2).writeInt(epoch);
+            case EpochMarker(int epoch) -> output.writeByte(2).writeInt(epoch);
             case CloseSegment() -> output.writeByte(3);
             case Truncate truncate -> {
                 writePosition(output.writeByte(4), truncate.position());
@@ -58,7 +58,7 @@ sealed interface LogChange {
         byte type = input.readByte();
         return switch (type) {
             case 1 -> new Create(IdCodec.readPartitionId(input));
-            case 2 -> new Marker(input.readInt());
+            case 2 -> new EpochMarker(input.readInt());
             case 3 -> new CloseSegment();
             case 4 -> new Truncate(readPosition(input), input.readBoolean() ? SegmentSummary.readFrom(input) : null);
             case 5 -> new Reset(readPosition(input), ProducerTable.readFrom(input));

@@ -113,15 +113,16 @@ public final class LogState {
         return segment;
     }
 
-    void addMarker(int epoch) {
+    void addEpochMarker(int epoch) {
         setEpochs(Stream.concat(epochs.stream(), Stream.of(new EpochStart(epoch, endOffset)))
                 .toList());
     }
 
-    /** Returns the markers that remain after a truncation to {@code position}. */
+    /** Returns the epoch markers that remain after a truncation to {@code position}. */
     List<EpochStart> getEpochsUpTo(LogPosition position) {
         return epochs.stream()
-                .filter(marker -> marker.epoch() <= position.epoch() && marker.startOffset() <= position.endOffset())
+                .filter(epochMarker ->
+                        epochMarker.epoch() <= position.epoch() && epochMarker.startOffset() <= position.endOffset())
                 .toList();
     }
 

@@ -14,17 +14,17 @@ import org.slf4j.LoggerFactory;
 
 /** The operations of one log that involve its segment files. Owned by the shard's event loop. */
 final class SegmentAccess {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentAccess.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentAccess.class);
 
     private final ShardLogStore store;
-    private final DiskReplicaLog log;
+    private final DiskLocalLog log;
 
-    SegmentAccess(ShardLogStore store, DiskReplicaLog log) {
+    SegmentAccess(ShardLogStore store, DiskLocalLog log) {
         this.store = store;
         this.log = log;
     }
 
-    /** See {@link ReplicaLog#openSegment}. */
+    /** See {@link LocalLog#openSegment}. */
     CompletableFuture<SegmentFileReader> openReader(Segment segment, long minEndOffset) {
         if (!segment.equals(log.state.findSegment(segment.getStartOffset()))) {
             return CompletableFuture.failedFuture(createRemovedException(segment));
@@ -133,7 +133,7 @@ final class SegmentAccess {
         if (!segment.isDamaged) {
             segment.isDamaged = true;
             store.damagedSegmentCount.increment();
-            LOGGER.error("{}", error.getMessage());
+            LOG.error("{}", error.getMessage());
         }
         log.notifyDamaged(segment);
     }

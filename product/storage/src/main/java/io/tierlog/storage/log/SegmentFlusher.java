@@ -32,7 +32,7 @@ final class SegmentFlusher {
     private final LongAdder writeCount;
 
     /** The logs with unflushed batches, in the order of their first ones. */
-    private final LinkedHashSet<DiskReplicaLog> unflushedLogs = new LinkedHashSet<>();
+    private final LinkedHashSet<DiskLocalLog> unflushedLogs = new LinkedHashSet<>();
 
     /** The first WAL position of each write in {@link #tasks}, in submission order. */
     private final ArrayDeque<Long> pendingPositions = new ArrayDeque<>();
@@ -76,7 +76,7 @@ final class SegmentFlusher {
     }
 
     /** During recovery: records that the file of the open segment of {@code log} holds all its batches. */
-    void markFlushed(DiskReplicaLog log) {
+    void markFlushed(DiskLocalLog log) {
         takeUnflushedBytes(log, log.state.segments.getLast());
         log.tailIndex.removeAllEntries();
     }
@@ -87,7 +87,7 @@ final class SegmentFlusher {
     }
 
     /** Called before a batch is added to the tail index of {@code log}. */
-    void addUnflushedBatch(DiskReplicaLog log, int sizeBytes) {
+    void addUnflushedBatch(DiskLocalLog log, int sizeBytes) {
         unflushedBytes += sizeBytes;
         if (!log.tailIndex.hasUnflushedBatches()) {
             unflushedLogs.add(log);
@@ -127,7 +127,7 @@ final class SegmentFlusher {
         }
     }
 
-    void flushLog(DiskReplicaLog log) {
+    void flushLog(DiskLocalLog log) {
         if (log.tailIndex.hasUnflushedBatches()) {
             submitWrite(log, log.state.segments.getLast(), false);
         }
@@ -139,8 +139,8 @@ final class SegmentFlusher {
      *
      * @return whether any batch bypasses the WAL; only then {@code onDurable} will run
      */
-    boolean startWrites(List<DiskReplicaLog> changedLogs, WalWriter wal, Runnable onDurable) {
-        for (DiskReplicaLog log : changedLogs) {
+    boolean startWrites(List<DiskLocalLog> changedLogs, WalWriter wal, Runnable onDurable) {
+        for (DiskLocalLog log : changedLogs) {
             if (!log.tailIndex.hasUnflushedBatches()) {
                 continue;
             }
@@ -158,7 +158,7 @@ final class SegmentFlusher {
     }
 
     /** Closes the open {@code segment} of {@code log}, and moves its index from the heap to the file. */
-    void closeSegment(DiskReplicaLog log, Segment segment) {
+    void closeSegment(DiskLocalLog log, Segment segment) {
         submitWrite(log, segment, true);
         segment.isClosed = true;
         segment.summary = segment.summary.copyTotals();
@@ -171,7 +171,7 @@ final class SegmentFlusher {
         tasks.submitTask(task, onCompletion);
     }
 
-    private void submitWrite(DiskReplicaLog log, Segment segment, boolean isLast) {
+    private void submitWrite(DiskLocalLog log, Segment segment, boolean isLast) {
         long[] positions = log.tailIndex.takeUnflushedPositions();
         SegmentFileWriter.Write write = createWrite(log, segment, positions);
         SegmentSummary summary = segment.submitted;
@@ -188,7 +188,7 @@ final class SegmentFlusher {
                 });
     }
 
-    private void startBypassWrite(DiskReplicaLog log, Segment segment, WalWriter wal, Runnable onDurable) {
+    private void startBypassWrite(DiskLocalLog log, Segment segment, WalWriter wal, Runnable onDurable) {
         bypassedBytes.add(log.unsealedBytes);
         long[] positions = log.tailIndex.takeUnflushedPositions();
         for (long position : positions) {
@@ -210,7 +210,7 @@ final class SegmentFlusher {
         });
     }
 
-    private SegmentFileWriter.Write createWrite(DiskReplicaLog log, Segment segment, long[] positions) {
+    private SegmentFileWriter.Write createWrite(DiskLocalLog log, Segment segment, long[] positions) {
         long filePosition = segment.submitted.getSizeBytes();
         long sizeBytes = takeUnflushedBytes(log, segment);
         segment.pendingWriteCount++;
@@ -220,7 +220,7 @@ final class SegmentFlusher {
     }
 
     /** Counts all batches of {@code segment} as submitted, and returns the size of those that were not. */
-    private long takeUnflushedBytes(DiskReplicaLog log, Segment segment) {
+    private long takeUnflushedBytes(DiskLocalLog log, Segment segment) {
         long sizeBytes = segment.getSizeBytes() - segment.submitted.getSizeBytes();
         segment.submitted = segment.summary.createView();
         unflushedLogs.remove(log);

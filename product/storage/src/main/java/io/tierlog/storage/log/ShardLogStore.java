@@ -3,8 +3,8 @@ package io.tierlog.storage.log;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
-import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.wal.TailRing;
 import io.tierlog.storage.wal.WalFiles;
@@ -38,7 +38,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     private final WalFiles walFiles;
     private final WalCheckpointer checkpointer;
     private final LongAdder refusalCount;
-    private final NavigableMap<PartitionId, DiskReplicaLog> logs = new TreeMap<>();
+    private final NavigableMap<PartitionId, DiskLocalLog> logs = new TreeMap<>();
     private final AtomicLong logBytes = new AtomicLong();
     private final List<Runnable> spaceWaiters = new ArrayList<>();
 
@@ -57,7 +57,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     private boolean isStarted;
 
     private static final class SyncGroup {
-        final List<DiskReplicaLog> logs = new ArrayList<>();
+        final List<DiskLocalLog> logs = new ArrayList<>();
         final List<Runnable> tasks = new ArrayList<>();
     }
 
@@ -88,7 +88,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
 
     /** Ends recovery: from now on the event loop owns the store. */
     public void start() {
-        logs.values().forEach(DiskReplicaLog::markRecovered);
+        logs.values().forEach(DiskLocalLog::markRecovered);
         isStarted = true;
         context.loop().execute(() -> {
             flusher.startWorker();
@@ -108,7 +108,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     /** Returns the live state of the logs that the WAL knows. */
     public Checkpoint createCheckpoint() {
         SortedMap<Integer, LogState> states = new TreeMap<>();
-        for (DiskReplicaLog log : logs.values()) {
+        for (DiskLocalLog log : logs.values()) {
             log.tailIndex.compactEntries(wal.getCachedPosition());
             if (log.hasLogId()) {
                 states.put(log.getLogId(), log.state);
@@ -128,14 +128,14 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     }
 
     @Override
-    public List<ReplicaLog> getLogs() {
+    public List<LocalLog> getLogs() {
         return List.copyOf(logs.values());
     }
 
     @Override
-    public ReplicaLog openLog(PartitionId partitionId) {
+    public LocalLog openLog(PartitionId partitionId) {
         return logs.computeIfAbsent(
-                partitionId, _ -> new DiskReplicaLog(this, DiskReplicaLog.NO_LOG_ID, createState(partitionId)));
+                partitionId, _ -> new DiskLocalLog(this, DiskLocalLog.NO_LOG_ID, createState(partitionId)));
     }
 
     @Override
@@ -179,7 +179,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         if (timeMs >= nextExpirationTimeMs) {
             long expirationMs = context.config().producerExpiration().toMillis();
             nextExpirationTimeMs = timeMs + expirationMs / EXPIRATION_STEPS;
-            for (DiskReplicaLog log : logs.values()) {
+            for (DiskLocalLog log : logs.values()) {
                 log.state.producers.expireProducers(timeMs, expirationMs, log.state.highWatermark);
             }
         }
@@ -205,15 +205,15 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         SyncGroup emptyGroup = sealedGroup;
         sealedGroup = openGroup;
         openGroup = emptyGroup;
-        sealedGroup.logs.forEach(DiskReplicaLog::sealPosition);
+        sealedGroup.logs.forEach(DiskLocalLog::sealPosition);
         scheduleBackgroundWork();
     }
 
     @Override
     public void onWriteCompleted() {
         // Every position is updated before any listener runs, since a listener may look at other logs.
-        sealedGroup.logs.forEach(DiskReplicaLog::confirmSealedPosition);
-        sealedGroup.logs.forEach(DiskReplicaLog::notifySynced);
+        sealedGroup.logs.forEach(DiskLocalLog::confirmSealedPosition);
+        sealedGroup.logs.forEach(DiskLocalLog::notifySynced);
         sealedGroup.logs.clear();
         sealedGroup.tasks.forEach(Runnable::run);
         sealedGroup.tasks.clear();
@@ -221,8 +221,8 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     }
 
     /** Adds a log that the checkpoint or the WAL names. */
-    DiskReplicaLog restoreLog(int logId, LogState state) {
-        DiskReplicaLog log = new DiskReplicaLog(this, logId, state);
+    DiskLocalLog restoreLog(int logId, LogState state) {
+        DiskLocalLog log = new DiskLocalLog(this, logId, state);
         logs.put(state.partitionId, log);
         nextLogId = Math.max(nextLogId, logId + 1);
         addLogBytes(state.sizeBytes);
@@ -250,7 +250,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         logBytes.setRelease(logBytes.getPlain() + deltaBytes);
     }
 
-    void addChangedLog(DiskReplicaLog log) {
+    void addChangedLog(DiskLocalLog log) {
         openGroup.logs.add(log);
     }
 
@@ -292,7 +292,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
                         < context.config().wal().getMaxBytes();
     }
 
-    /** The reserve leaves capacity for the markers and other changes that a caller makes between its check and its append. */
+    /** The reserve leaves capacity for the epoch markers and other changes that a caller makes between its check and its append. */
     private boolean hasRingSpace(int sizeBytes) {
         return wal.hasSpaceForBatches(sizeBytes, ring.getCapacityBytes() / 8);
     }

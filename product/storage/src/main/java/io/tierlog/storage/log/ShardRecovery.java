@@ -30,7 +30,7 @@ public final class ShardRecovery implements WalReader.Handler {
     public record Result(ShardLogStore store, @Nullable String damage) {}
 
     private final ShardLogStore store;
-    private final Map<Integer, DiskReplicaLog> logsById = new HashMap<>();
+    private final Map<Integer, DiskLocalLog> logsById = new HashMap<>();
 
     private ShardRecovery(ShardLogStore store) {
         this.store = store;
@@ -65,7 +65,7 @@ public final class ShardRecovery implements WalReader.Handler {
 
     @Override
     public void replayBatch(int logId, long highWatermark, long position) throws CorruptDataException {
-        DiskReplicaLog log = getLog(logId);
+        DiskLocalLog log = getLog(logId);
         int index = store.ring.getIndex(position);
         long baseOffset = RecordBatches.getBaseOffset(store.ring.getBuffer(), index);
         int epoch = RecordBatches.getLeaderEpoch(store.ring.getBuffer(), index);
@@ -108,8 +108,8 @@ public final class ShardRecovery implements WalReader.Handler {
         }
     }
 
-    private DiskReplicaLog getLog(int logId) throws CorruptDataException {
-        DiskReplicaLog log = logsById.get(logId);
+    private DiskLocalLog getLog(int logId) throws CorruptDataException {
+        DiskLocalLog log = logsById.get(logId);
         if (log == null) {
             throw new CorruptDataException("A record has an unknown logId=" + logId);
         }

@@ -69,7 +69,7 @@ public final class ProducerTable {
         output.setInt(countIndex, count);
     }
 
-    /** See {@link ReplicaLog#checkSequence}. */
+    /** See {@link LocalLog#checkSequence}. */
     public @Nullable AppendedBatch checkSequence(ByteBuf batch, int index) {
         long producerId = RecordBatches.getProducerId(batch, index);
         if (producerId < 0) {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * own, because a deletion takes time in proportion to the file's size. Thread-safe.
  */
 public final class SpareFiles {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SpareFiles.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SpareFiles.class);
 
     /** Spare blocks take at most this fraction of the file system's free space. */
     private static final int FREE_SPACE_DIVISOR = 4;
@@ -183,7 +183,7 @@ public final class SpareFiles {
                 disk.delete(spare.path());
                 spareBytes.addAndGet(-spare.sizeBytes());
             } catch (IOException e) {
-                LOGGER.warn("Cannot delete path={}; the next start tries again: {}", spare.path(), e.toString());
+                LOG.warn("Cannot delete path={}; the next start tries again: {}", spare.path(), e.toString());
             }
         });
     }

@@ -64,7 +64,7 @@ class DecoderFuzzTest {
 
     private static LogState createState() {
         LogState state = new LogState(new PartitionId(new UUID(1, 2), 3), LOGS_DIRECTORY);
-        state.addMarker(1);
+        state.addEpochMarker(1);
         SegmentSummary summary = new SegmentSummary(0, 1);
         for (int offset = 0; offset < 6; offset++) {
             ByteBuf batch = TestBatches.createProducerBatch(offset % 2, 0, offset / 2, 1);

@@ -20,11 +20,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The capacity of one broker's data directory and the backlog's share of it. Thread-safe. The steps against pressure
- * begin at {@link #URGENT_PRESSURE}, {@link #computeExcessBytes}, {@link #THROTTLE_PRESSURE} and 1, in that order.
+ * begin at {@link #UPLOAD_PRIORITY_PRESSURE}, {@link #computeExcessBytes}, {@link #THROTTLE_PRESSURE} and 1, in that order.
  */
 public final class DiskMonitor {
     /** From here on, uploads get priority and leaders close their open segments early. */
-    public static final float URGENT_PRESSURE = 0.25f;
+    public static final float UPLOAD_PRIORITY_PRESSURE = 0.25f;
 
     /** From here on, producers are throttled. */
     public static final float THROTTLE_PRESSURE = 0.6f;
@@ -103,8 +103,8 @@ public final class DiskMonitor {
         return pressure;
     }
 
-    public boolean areUploadsUrgent() {
-        return pressure >= URGENT_PRESSURE;
+    public boolean hasUploadPriority() {
+        return pressure >= UPLOAD_PRIORITY_PRESSURE;
     }
 
     public long getBacklogBytes() {
@@ -163,7 +163,7 @@ public final class DiskMonitor {
         backlogGrowth = backlogGrowth.addBytes(growthBytes, environment.clock().getMonotonicNanos());
         polledBacklogBytes = currentBacklogBytes;
         logRefusal();
-        if (areUploadsUrgent() || computeExcessBytes() > 0) {
+        if (hasUploadPriority() || computeExcessBytes() > 0) {
             pressureListeners.forEach(Runnable::run);
         }
         loop.schedule(POLL_INTERVAL, this::pollFileSystem);

@@ -37,7 +37,7 @@ final class ColdExecutor {
 
     private final TieringContext context;
     private final EventLoop loop;
-    private final BooleanSupplier areUploadsUrgent;
+    private final BooleanSupplier hasUploadPriority;
     private final Worker worker;
     private final FairBudget budget;
     private final FairBudget cachedDeliveryBudget;
@@ -49,10 +49,10 @@ final class ColdExecutor {
     private int pendingProbeCount;
     private boolean shardWasLate;
 
-    ColdExecutor(TieringContext context, EventLoop loop, BooleanSupplier areUploadsUrgent) {
+    ColdExecutor(TieringContext context, EventLoop loop, BooleanSupplier hasUploadPriority) {
         this.context = context;
         this.loop = loop;
-        this.areUploadsUrgent = areUploadsUrgent;
+        this.hasUploadPriority = hasUploadPriority;
         Threads threads = context.environment().threads();
         int threadCount = Math.clamp(threads.getProcessorCount(), 2, 8);
         this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
@@ -140,7 +140,7 @@ final class ColdExecutor {
             return;
         }
         // A limit far above the actual rate would take many steps to have any effect.
-        double newLimit = shardWasLate || areUploadsUrgent.getAsBoolean()
+        double newLimit = shardWasLate || hasUploadPriority.getAsBoolean()
                 ? 0.7 * Math.min(bytesPerSecond, deliveryRate.bytesPerSecond())
                 : 1.05 * bytesPerSecond;
         bytesPerSecond = Math.clamp(newLimit, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);

@@ -34,11 +34,11 @@ public final class ColdReads {
     private final RemoteReader reader;
     private final LongAdder localReadBytes;
 
-    /** Creates the service; while {@code areUploadsUrgent} holds, cold reads get only their minimum rate. */
-    public ColdReads(TieringContext context, EventLoop loop, BooleanSupplier areUploadsUrgent) {
+    /** Creates the service; while {@code hasUploadPriority} holds, cold reads get only their minimum rate. */
+    public ColdReads(TieringContext context, EventLoop loop, BooleanSupplier hasUploadPriority) {
         this.context = context;
         this.loop = loop;
-        this.executor = new ColdExecutor(context, loop, areUploadsUrgent);
+        this.executor = new ColdExecutor(context, loop, hasUploadPriority);
         this.downloader = new Downloader(context, loop, executor);
         this.catalog =
                 new RemoteCatalog(downloader, context.config().coldReads().indexCacheBytes());

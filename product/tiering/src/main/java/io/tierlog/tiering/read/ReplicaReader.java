@@ -5,11 +5,11 @@ import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.TimestampMatch;
-import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.context.TieringInputs;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,17 +33,17 @@ public final class ReplicaReader {
 
     private final TieringContext context;
     private final ColdReads coldReads;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final Map<Long, CompletableFuture<?>> pendingReads = new LinkedHashMap<>();
     private long nextReadId;
 
-    public ReplicaReader(TieringContext context, ColdReads coldReads, ReplicaContext replica) {
+    public ReplicaReader(TieringContext context, ColdReads coldReads, TieringInputs replica) {
         this.context = context;
         this.coldReads = coldReads;
         this.replica = replica;
     }
 
-    /** See {@link TieredLog#readBatches}. */
+    /** See {@link PartitionTiering#readBatches}. */
     public CompletableFuture<ByteBuf> readBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
         int boundedMaxBytes = Math.min(maxBytes, context.config().coldReads().maxRangeBytes());
@@ -52,7 +52,7 @@ public final class ReplicaReader {
                 ByteBuf::release);
     }
 
-    /** See {@link TieredLog#findTimestamp}. */
+    /** See {@link PartitionTiering#findTimestamp}. */
     public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
             long timestamp, long limitOffset, boolean remoteOnly) {
         return retryRead(
@@ -61,7 +61,7 @@ public final class ReplicaReader {
                 _ -> {});
     }
 
-    /** See {@link TieredLog#findMaxTimestamp}. */
+    /** See {@link PartitionTiering#findMaxTimestamp}. */
     public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly) {
         return retryRead(
                 isAbandoned -> new TimestampLookup(coldReads, replica, limitOffset, remoteOnly, isAbandoned)
@@ -69,7 +69,7 @@ public final class ReplicaReader {
                 _ -> {});
     }
 
-    /** See {@link TieredLog#readRemoteProducerSnapshot}. */
+    /** See {@link PartitionTiering#readRemoteProducerSnapshot}. */
     public CompletableFuture<byte[]> readRemoteProducerSnapshot() {
         return retryRead(
                 _ -> {
@@ -97,7 +97,7 @@ public final class ReplicaReader {
             boolean remoteOnly,
             String clientKey,
             BooleanSupplier isAbandoned) {
-        ReplicaLog log = replica.getLog();
+        LocalLog log = replica.getLog();
         RemoteLog remoteLog = replica.getRemoteLog();
         LocalSegment segment = remoteOnly ? null : log.findSegment(offset);
         // A damaged file is still tried while it is the only copy, because most of its batches may be intact.

@@ -3,12 +3,12 @@ package io.tierlog.tiering.read;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.SegmentReader;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -32,7 +32,7 @@ final class TimestampLookup {
     }
 
     private final ColdReads coldReads;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final BooleanSupplier isAbandoned;
     private final RemoteChain chain;
     private final OffsetRange remoteRange;
@@ -40,7 +40,7 @@ final class TimestampLookup {
 
     TimestampLookup(
             ColdReads coldReads,
-            ReplicaContext replica,
+            TieringInputs replica,
             long limitOffset,
             boolean remoteOnly,
             BooleanSupplier isAbandoned) {
@@ -94,7 +94,7 @@ final class TimestampLookup {
     }
 
     /** Returns the offset from which on the local log is used: behind the last damaged segment that is uploaded. */
-    private static long findLocalStartOffset(ReplicaLog log, RemoteLog remoteLog) {
+    private static long findLocalStartOffset(LocalLog log, RemoteLog remoteLog) {
         long startOffset = log.getStartOffset();
         for (LocalSegment segment : log.getSegments()) {
             if (segment.isDamaged() && segment.getEndOffset() <= remoteLog.endOffset()) {

@@ -4,8 +4,8 @@ import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.read.ColdReads;
 import java.util.List;
 import java.util.UUID;
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** The one manifest page that a part of a replica's tiering is working on. Owned by the shard's event loop. */
 final class LoadedPage {
     private final ColdReads coldReads;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final Backoff backoff;
     private @Nullable UUID pageId;
     private List<RemoteSegment> entries = List.of();
     private boolean loading;
 
-    LoadedPage(TieringContext context, ColdReads coldReads, ReplicaContext replica) {
+    LoadedPage(TieringContext context, ColdReads coldReads, TieringInputs replica) {
         this.coldReads = coldReads;
         this.replica = replica;
         this.backoff = context.createBackoff();

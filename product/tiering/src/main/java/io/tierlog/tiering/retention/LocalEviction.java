@@ -4,11 +4,11 @@ import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
 import java.util.ArrayDeque;
@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class LocalEviction {
     private static final Logger LOG = LoggerFactory.getLogger(LocalEviction.class);
 
-    private final ReplicaContext replica;
-    private final ReplicaLog log;
+    private final TieringInputs replica;
+    private final LocalLog log;
     private final StoreHealth storeHealth;
     private final LoadedPage loadedPage;
     private final LongAdder evictedBytes;
@@ -37,7 +37,7 @@ public final class LocalEviction {
     private long matchedBytes;
     private long mismatchedOffset = -1;
 
-    public LocalEviction(TieringContext context, ColdReads coldReads, ReplicaContext replica, LongAdder evictedBytes) {
+    public LocalEviction(TieringContext context, ColdReads coldReads, TieringInputs replica, LongAdder evictedBytes) {
         this.replica = replica;
         this.log = replica.getLog();
         this.storeHealth = context.health();

@@ -3,8 +3,8 @@ package io.tierlog.tiering.retention;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.read.ColdReads;
 
 /**
@@ -13,13 +13,13 @@ import io.tierlog.tiering.read.ColdReads;
  */
 public final class RemoteRetention {
     private final TieringContext context;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final int leaderEpoch;
     private final LoadedPage loadedPage;
     private final Backoff backoff;
     private boolean requestPending;
 
-    public RemoteRetention(TieringContext context, ColdReads coldReads, ReplicaContext replica, int leaderEpoch) {
+    public RemoteRetention(TieringContext context, ColdReads coldReads, TieringInputs replica, int leaderEpoch) {
         this.context = context;
         this.replica = replica;
         this.leaderEpoch = leaderEpoch;

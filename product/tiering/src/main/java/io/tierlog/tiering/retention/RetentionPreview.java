@@ -6,7 +6,7 @@ import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.read.ColdReads;
 import java.io.IOException;
 import java.util.HashMap;
@@ -25,14 +25,14 @@ import java.util.function.LongSupplier;
 public record RetentionPreview(PartitionId partitionId, OffsetRange offsets, long sizeBytes) {
     /** Runs the scan of {@link RemoteRetention} with {@code config}. Called and completed on the replica's event loop. */
     public static CompletableFuture<RetentionPreview> computePreview(
-            ColdReads coldReads, ReplicaContext replica, TopicConfig config, LongSupplier backlogBytes) {
+            ColdReads coldReads, TieringInputs replica, TopicConfig config, LongSupplier backlogBytes) {
         return scanChain(coldReads, replica, config, backlogBytes, new HashMap<>());
     }
 
     /** Repeats the scan with each page that it needs, since the chain may change while a page loads. */
     private static CompletableFuture<RetentionPreview> scanChain(
             ColdReads coldReads,
-            ReplicaContext replica,
+            TieringInputs replica,
             TopicConfig config,
             LongSupplier backlogBytes,
             Map<UUID, List<RemoteSegment>> loadedPages) {

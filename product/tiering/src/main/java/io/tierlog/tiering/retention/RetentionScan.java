@@ -4,16 +4,16 @@ import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One pass from the front of the chain to the first segment that must stay. It changes nothing. */
 final class RetentionScan {
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final TopicConfig config;
     private final RemoteLog remoteLog;
     private final Function<PageReference, @Nullable List<RemoteSegment>> findEntries;
@@ -34,7 +34,7 @@ final class RetentionScan {
     long nextExpiryTimeMs = Long.MAX_VALUE;
 
     RetentionScan(
-            ReplicaContext replica,
+            TieringInputs replica,
             TopicConfig config,
             long backlogBytes,
             Function<PageReference, @Nullable List<RemoteSegment>> findEntries) {
@@ -109,7 +109,7 @@ final class RetentionScan {
 
     /** Counts a segment that the high watermark cuts as wholly uncommitted, so that nothing expires too early. */
     private long computeUncommittedBytes() {
-        ReplicaLog log = replica.getLog();
+        LocalLog log = replica.getLog();
         long committedEndOffset = Math.max(log.getHighWatermark(), remoteLog.endOffset());
         long sizeBytes = 0;
         for (LocalSegment segment : log.getSegments().reversed()) {

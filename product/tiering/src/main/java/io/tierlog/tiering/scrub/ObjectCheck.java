@@ -8,7 +8,7 @@ import io.tierlog.objectformat.SegmentCheck;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.upload.ObjectRepair;
 import java.util.Map;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * futures complete. Its reads bypass the chunk cache, and report damage to {@link StoreHealth} like those of a consumer.
  */
 final class ObjectCheck {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ObjectCheck.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ObjectCheck.class);
 
     /** One response proves no damage. */
     private static final int MAX_READ_ATTEMPTS = 3;
@@ -37,7 +37,7 @@ final class ObjectCheck {
     }
 
     private final Scrubber scrubber;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final ReadPacer pacer;
 
     /** The last started check of each key that is being checked; shared by the instances of one replica. */
@@ -45,7 +45,7 @@ final class ObjectCheck {
 
     ObjectCheck(
             Scrubber scrubber,
-            ReplicaContext replica,
+            TieringInputs replica,
             ReadPacer pacer,
             Map<String, CompletableFuture<Progress>> runningChecks) {
         this.runningChecks = runningChecks;
@@ -107,10 +107,10 @@ final class ObjectCheck {
                 .whenComplete((_, error) -> {
                     if (error == null) {
                         scrubber.repairedObjectCount.increment();
-                        LOGGER.warn(
+                        LOG.warn(
                                 "Repaired key={} from the local segment. The damage was: {}", key, damage.getMessage());
                     } else {
-                        LOGGER.error(
+                        LOG.error(
                                 "key={} with the offsets [{}, {}) of topic={} is damaged ({}) and was not repaired: {}",
                                 key,
                                 entry.startOffset(),

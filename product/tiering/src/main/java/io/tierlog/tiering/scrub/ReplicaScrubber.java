@@ -5,10 +5,10 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
 import io.tierlog.storage.SegmentReader;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaScrubber {
     private final Scrubber scrubber;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final ObjectCheck newObjectCheck;
     private final ObjectCheck oldObjectCheck;
     private final Deque<OffsetRange> uncheckedRemoteRanges = new ArrayDeque<>();
@@ -38,7 +38,7 @@ public final class ReplicaScrubber {
     private long nextLocalOffset;
     private long localPassEndOffset;
 
-    public ReplicaScrubber(Scrubber scrubber, ReplicaContext replica) {
+    public ReplicaScrubber(Scrubber scrubber, TieringInputs replica) {
         this.scrubber = scrubber;
         this.replica = replica;
         Map<String, CompletableFuture<ObjectCheck.Progress>> runningChecks = new HashMap<>();
@@ -74,7 +74,9 @@ public final class ReplicaScrubber {
         RemoteLog remoteLog = replica.getRemoteLog();
         long offset = Math.max(nextNewOffset, Math.max(replica.getLog().getStartOffset(), remoteLog.logStartOffset()));
         long clusterTimeMs = replica.getImage().clusterTimeMs();
-        if (!replica.isMarkerCommitted() || offset >= remoteLog.endOffset() || clusterTimeMs < nextNewCheckTimeMs) {
+        if (!replica.isEpochMarkerCommitted()
+                || offset >= remoteLog.endOffset()
+                || clusterTimeMs < nextNewCheckTimeMs) {
             return null;
         }
         long delayMs = scrubber.config.getCheckDelay().toMillis();
@@ -86,7 +88,7 @@ public final class ReplicaScrubber {
 
     @Nullable
     CompletableFuture<?> checkOldObject() {
-        if (!replica.isMarkerCommitted()) {
+        if (!replica.isEpochMarkerCommitted()) {
             return null;
         }
         if (uncheckedRemoteRanges.isEmpty() && hasPassed(nextRemotePassNanos)) {
@@ -108,7 +110,7 @@ public final class ReplicaScrubber {
     /** Reads one closed segment. The reader reports damage to the log, whose listener has the file repaired or evicted. */
     @Nullable
     CompletableFuture<?> checkLocalSegment() {
-        ReplicaLog log = replica.getLog();
+        LocalLog log = replica.getLog();
         if (nextLocalOffset >= localPassEndOffset && hasPassed(nextLocalPassNanos)) {
             nextLocalPassNanos = computeDeadlineNanos(scrubber.config.getLocalInterval());
             nextLocalOffset = 0;

@@ -1,8 +1,8 @@
 package io.tierlog.tiering.scrub;
 
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 
 /** A replica that the scrubber checks. Owned by the shard's event loop. */
-public interface ScrubbedReplica extends ReplicaContext {
+public interface ScrubbedReplica extends TieringInputs {
     ReplicaScrubber getScrubber();
 }

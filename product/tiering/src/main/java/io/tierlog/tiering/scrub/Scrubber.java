@@ -21,24 +21,24 @@ public final class Scrubber {
     final ScrubConfig config;
     final ColdReads coldReads;
     final UploadResources uploadResources;
-    final BooleanSupplier areUploadsUrgent;
+    final BooleanSupplier hasUploadPriority;
     final ReadPacer newObjectPacer;
     final ReadPacer oldObjectPacer;
     final ReadPacer localPacer;
     final LongAdder checkedObjectCount;
     final LongAdder repairedObjectCount;
 
-    /** Creates the scrubber; while {@code areUploadsUrgent} holds, it starts only the repair of known damage. */
+    /** Creates the scrubber; while {@code hasUploadPriority} holds, it starts only the repair of known damage. */
     public Scrubber(
             TieringContext context,
             ColdReads coldReads,
             UploadResources uploadResources,
-            BooleanSupplier areUploadsUrgent) {
+            BooleanSupplier hasUploadPriority) {
         this.context = context;
         this.config = context.config().scrub();
         this.coldReads = coldReads;
         this.uploadResources = uploadResources;
-        this.areUploadsUrgent = areUploadsUrgent;
+        this.hasUploadPriority = hasUploadPriority;
         NodeEnvironment environment = context.environment();
         this.newObjectPacer = new ReadPacer(environment, "new_objects", (double) config.bytesPerSecond());
         this.oldObjectPacer = new ReadPacer(environment, "old_objects", config.bytesPerSecond() / 8.0);
@@ -59,9 +59,9 @@ public final class Scrubber {
         BooleanSupplier never = () -> false;
         Stream.of(
                         new ScrubLoop(loop, config, replicas, never, ReplicaScrubber::recheckDamage),
-                        new ScrubLoop(loop, config, replicas, areUploadsUrgent, ReplicaScrubber::checkNewObject),
-                        new ScrubLoop(loop, config, replicas, areUploadsUrgent, ReplicaScrubber::checkOldObject),
-                        new ScrubLoop(loop, config, replicas, areUploadsUrgent, ReplicaScrubber::checkLocalSegment))
+                        new ScrubLoop(loop, config, replicas, hasUploadPriority, ReplicaScrubber::checkNewObject),
+                        new ScrubLoop(loop, config, replicas, hasUploadPriority, ReplicaScrubber::checkOldObject),
+                        new ScrubLoop(loop, config, replicas, hasUploadPriority, ReplicaScrubber::checkLocalSegment))
                 .forEach(scrubLoop -> loop.execute(scrubLoop::scheduleRound));
     }
 }

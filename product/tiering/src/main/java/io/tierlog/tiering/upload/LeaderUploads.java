@@ -3,7 +3,7 @@ package io.tierlog.tiering.upload;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.read.ColdReads;
 import java.time.Duration;
 import java.util.HashSet;
@@ -19,13 +19,13 @@ public final class LeaderUploads {
     private static final Duration ABORT_RETRY_DELAY = Duration.ofSeconds(1);
 
     private final UploadResources resources;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final int leaderEpoch;
     private final SegmentUploader segmentUploader;
     private final PageSealer pageSealer;
     private final Set<UUID> abortingObjectIds = new HashSet<>();
 
-    public LeaderUploads(UploadResources resources, ColdReads coldReads, ReplicaContext replica, int leaderEpoch) {
+    public LeaderUploads(UploadResources resources, ColdReads coldReads, TieringInputs replica, int leaderEpoch) {
         this.resources = resources;
         this.replica = replica;
         this.leaderEpoch = leaderEpoch;

@@ -6,7 +6,7 @@ import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.StoreHealth;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,7 +25,7 @@ public final class ObjectRepair {
 
     /** Called and completed on the replica's event loop, as are the calls of {@code reader}. */
     public static CompletableFuture<?> repairObject(
-            UploadResources resources, ReplicaContext replica, RemoteSegment entry, ObjectReader reader) {
+            UploadResources resources, TieringInputs replica, RemoteSegment entry, ObjectReader reader) {
         if (findLocalCopy(replica, entry) == null) {
             return createMissingCopyFailure();
         }
@@ -50,7 +50,7 @@ public final class ObjectRepair {
         return CompletableFuture.failedFuture(new IOException("this broker has no intact local copy"));
     }
 
-    private static @Nullable LocalSegment findLocalCopy(ReplicaContext replica, RemoteSegment entry) {
+    private static @Nullable LocalSegment findLocalCopy(TieringInputs replica, RemoteSegment entry) {
         LocalSegment segment = isRetained(replica, entry) ? replica.getLog().findSegment(entry.startOffset()) : null;
         return segment != null
                         && segment.isClosed()
@@ -60,7 +60,7 @@ public final class ObjectRepair {
                 : null;
     }
 
-    private static boolean isRetained(ReplicaContext replica, RemoteSegment entry) {
+    private static boolean isRetained(TieringInputs replica, RemoteSegment entry) {
         return !replica.isClosed() && entry.endOffset() > replica.getRemoteLog().logStartOffset();
     }
 
@@ -78,7 +78,7 @@ public final class ObjectRepair {
 
     /** Ends the retries once the object has expired: a later write would bring back a key that has been deleted. */
     private static void watchTransfer(
-            ReplicaContext replica,
+            TieringInputs replica,
             RemoteSegment entry,
             ObjectUpload upload,
             CompletableFuture<?> transfer,

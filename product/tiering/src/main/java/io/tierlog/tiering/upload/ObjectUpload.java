@@ -5,8 +5,8 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStoreException;
-import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.context.TieringInputs;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -19,19 +19,19 @@ import java.util.function.Supplier;
  */
 final class ObjectUpload {
     private final TieringContext context;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final OpenUpload descriptor;
     private final String key;
     private boolean cancelled;
 
     /** Chooses a new object id, and so a key that has never been used. */
     ObjectUpload(
-            TieringContext context, ReplicaContext replica, OpenUpload.Kind kind, int leaderEpoch, long startOffset) {
+            TieringContext context, TieringInputs replica, OpenUpload.Kind kind, int leaderEpoch, long startOffset) {
         this(context, replica, new OpenUpload(kind, context.environment().generateId(), leaderEpoch, startOffset));
     }
 
     /** Uses the key of {@code descriptor}; only a repair does so for a committed object. */
-    ObjectUpload(TieringContext context, ReplicaContext replica, OpenUpload descriptor) {
+    ObjectUpload(TieringContext context, TieringInputs replica, OpenUpload descriptor) {
         this.context = context;
         this.replica = replica;
         this.descriptor = descriptor;

@@ -11,7 +11,7 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.tiering.TieringConfig;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.read.ColdReads;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -32,14 +32,14 @@ final class PageSealer {
 
     private final UploadResources resources;
     private final ColdReads coldReads;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final int leaderEpoch;
     private final Backoff backoff;
     private @Nullable ObjectUpload currentUpload;
     private boolean waitingForRestart;
     private int failureCount;
 
-    PageSealer(UploadResources resources, ColdReads coldReads, ReplicaContext replica, int leaderEpoch) {
+    PageSealer(UploadResources resources, ColdReads coldReads, TieringInputs replica, int leaderEpoch) {
         this.resources = resources;
         this.coldReads = coldReads;
         this.replica = replica;

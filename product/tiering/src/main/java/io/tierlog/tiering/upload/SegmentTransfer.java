@@ -13,10 +13,10 @@ import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.UploadedPart;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
-import io.tierlog.tiering.context.ReplicaContext;
 import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.limit.BufferPool;
 import io.tierlog.tiering.limit.FairBudget;
 import java.io.IOException;
@@ -37,7 +37,7 @@ final class SegmentTransfer {
     private record Part(ByteBuf content, FairBudget.Permit permit) {}
 
     private final UploadResources resources;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final EventLoop loop;
     private final ObjectStore store;
     private final ObjectUpload upload;
@@ -53,7 +53,7 @@ final class SegmentTransfer {
 
     private SegmentTransfer(
             UploadResources resources,
-            ReplicaContext replica,
+            TieringInputs replica,
             ObjectUpload upload,
             long batchBytes,
             SegmentEncoder.Source source,
@@ -85,14 +85,14 @@ final class SegmentTransfer {
      */
     static CompletableFuture<RemoteSegment> transferSegment(
             UploadResources resources,
-            ReplicaContext replica,
+            TieringInputs replica,
             ObjectUpload upload,
             LocalSegment segment,
             @Nullable RepairInputs repairInputs) {
         if (upload.isCancelled()) {
             return CompletableFuture.failedFuture(upload.createCancellation());
         }
-        ReplicaLog log = replica.getLog();
+        LocalLog log = replica.getLog();
         long endOffset = segment.getEndOffset();
         long batchBytes = segment.getSizeBytes();
         int dataEpoch = segment.getEpoch();

@@ -7,9 +7,9 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.ReplicaLog;
-import io.tierlog.tiering.context.ReplicaContext;
+import io.tierlog.tiering.context.TieringInputs;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,14 +48,14 @@ final class SegmentUploader {
     }
 
     private final UploadResources resources;
-    private final ReplicaContext replica;
+    private final TieringInputs replica;
     private final int leaderEpoch;
     private final ArrayDeque<PendingSegment> window = new ArrayDeque<>();
     private final Backoff commitBackoff;
     private boolean commitsPaused;
     private long misalignedOffset = -1;
 
-    SegmentUploader(UploadResources resources, ReplicaContext replica, int leaderEpoch) {
+    SegmentUploader(UploadResources resources, TieringInputs replica, int leaderEpoch) {
         this.resources = resources;
         this.replica = replica;
         this.leaderEpoch = leaderEpoch;
@@ -94,7 +94,7 @@ final class SegmentUploader {
     }
 
     private void extendWindow() {
-        ReplicaLog log = replica.getLog();
+        LocalLog log = replica.getLog();
         while (window.size() < MAX_WINDOW_SIZE) {
             long offset = window.isEmpty() ? replica.getRemoteLog().endOffset() : window.getLast().endOffset;
             LocalSegment segment = log.findSegment(offset);
@@ -117,7 +117,7 @@ final class SegmentUploader {
     }
 
     /**
-     * Returns whether every future leader has this segment with the same end. An uncommitted marker proves no end: a
+     * Returns whether every future leader has this segment with the same end. An uncommitted epoch marker proves no end: a
      * replica with more records of the segment's epoch may still be elected.
      */
     private boolean isFinal(LocalSegment segment) {
@@ -125,7 +125,7 @@ final class SegmentUploader {
         return segment.isClosed()
                 && (segment.getEndOffset() < highWatermark
                         || (segment.getEndOffset() == highWatermark
-                                && (segment.getEpoch() == leaderEpoch || replica.isMarkerCommitted())));
+                                && (segment.getEpoch() == leaderEpoch || replica.isEpochMarkerCommitted())));
     }
 
     private void startUpload(PendingSegment pending) {

@@ -28,14 +28,14 @@ public final class UploadResources {
     final LongAdder restartCount;
     final LongAdder pageCount;
 
-    private final BooleanSupplier areUploadsUrgent;
+    private final BooleanSupplier hasUploadPriority;
     private final Worker normalWorker;
-    private final Worker urgentWorker;
+    private final Worker priorityWorker;
 
-    /** Creates the resources; while {@code areUploadsUrgent} holds, segments are encoded at the live path's priority. */
-    public UploadResources(TieringContext context, BooleanSupplier areUploadsUrgent) {
+    /** Creates the resources; while {@code hasUploadPriority} holds, segments are encoded at the live path's priority. */
+    public UploadResources(TieringContext context, BooleanSupplier hasUploadPriority) {
         this.context = context;
-        this.areUploadsUrgent = areUploadsUrgent;
+        this.hasUploadPriority = hasUploadPriority;
         long memoryBytes = context.config().uploads().memoryBytes();
         this.memory = new FairBudget(memoryBytes, memoryBytes / 2);
         this.buffers = new BufferPool(context.environment().allocator(), memoryBytes);
@@ -43,7 +43,7 @@ public final class UploadResources {
         Threads threads = context.environment().threads();
         int threadCount = Math.clamp(threads.getProcessorCount() / 2, 2, 8);
         this.normalWorker = threads.createWorker("upload", threadCount, Threads.Priority.BACKGROUND);
-        this.urgentWorker = threads.createWorker("upload-urgent", threadCount, Threads.Priority.LIVE);
+        this.priorityWorker = threads.createWorker("upload-priority", threadCount, Threads.Priority.LIVE);
         Metrics metrics = context.environment().metrics();
         this.segmentCount =
                 metrics.createCounter("tiering_uploaded_segments_total", "Segment objects written to the store.");
@@ -63,6 +63,6 @@ public final class UploadResources {
     }
 
     Worker selectWorker() {
-        return areUploadsUrgent.getAsBoolean() ? urgentWorker : normalWorker;
+        return hasUploadPriority.getAsBoolean() ? priorityWorker : normalWorker;
     }
 }

@@ -11,7 +11,7 @@ import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** Checks, after every event, the invariants that can be read from the logs, the metadata and the bucket. */
 public final class InvariantChecker {
-    private static final Logger LOGGER = LoggerFactory.getLogger(InvariantChecker.class);
+    private static final Logger LOG = LoggerFactory.getLogger(InvariantChecker.class);
 
     /** What has been observed of one partition. */
     private static final class Observation {
@@ -153,7 +153,7 @@ public final class InvariantChecker {
                 checkRemoteChain(observation, previous, partition.remoteLog(), image.clusterId());
             }
             if (previous != null && partition.state() != previous.state()) {
-                LOGGER.debug(
+                LOG.debug(
                         "partition={} is now {}",
                         observation.history.getPartitionId().index(),
                         partition.state());
@@ -169,7 +169,7 @@ public final class InvariantChecker {
         // A leader that a reassignment has removed still commits until it learns of that.
         for (SimulatedBroker broker : cluster.getBrokers()) {
             int brokerId = broker.getBrokerId();
-            ReplicaLog log = broker.findLog(observation.history.getPartitionId());
+            LocalLog log = broker.findLog(observation.history.getPartitionId());
             if (log != null) {
                 observation.committedOffset = Math.max(observation.committedOffset, log.getHighWatermark());
                 if (partition.state().replicas().contains(brokerId)
@@ -200,7 +200,7 @@ public final class InvariantChecker {
                 .filter(brokerId -> !state.restartedReplicas().contains(brokerId))
                 .forEach(holders::add);
         for (int brokerId : holders) {
-            ReplicaLog log = cluster.getBroker(brokerId).findLog(observation.history.getPartitionId());
+            LocalLog log = cluster.getBroker(brokerId).findLog(observation.history.getPartitionId());
             observation.history.checkCondition(
                     log == null || log.getSyncedPosition().endOffset() >= observation.committedOffset,
                     "Durable acknowledgement: brokerId=%d has synced %s, below committedOffset=%d, in %s",

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * session, and checks every response. It sends no current leader epoch, so nothing protects it from a stale leader.
  */
 public final class SimulatedConsumer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedConsumer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedConsumer.class);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
 
     private final SimulatedCluster cluster;
@@ -194,7 +194,7 @@ public final class SimulatedConsumer {
             PartitionHistory history = checker.getHistory(read.partitionId());
             long fetchOffset = Objects.requireNonNull(current.sentPositions.get(read.partitionId()));
             totalBytes += read.records().readableBytes();
-            LOGGER.trace(
+            LOG.trace(
                     "Consumer {} (rack={}) at fetchOffset={} got {} from brokerId={}",
                     name,
                     rack,

@@ -2,7 +2,7 @@ package io.tierlog.simulation.cluster;
 
 import io.tierlog.broker.Broker;
 import io.tierlog.broker.BrokerConfig;
-import io.tierlog.broker.group.LogServiceShard;
+import io.tierlog.broker.group.OffsetsTopicAccess;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.NodeEnvironment;
@@ -10,7 +10,7 @@ import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
@@ -97,7 +97,7 @@ public final class SimulatedBroker {
                     environment, config, simulation.getObjectStore().createClient(node));
             broker = started;
             started.whenReady()
-                    .thenRun(() -> coordinator = LogServiceShard.startCoordinator(
+                    .thenRun(() -> coordinator = OffsetsTopicAccess.startCoordinator(
                             environment, CoordinatorConfig.createTiny(), brokerId, started.getLogServices()));
         } catch (IOException e) {
             throw new AssertionError("brokerId=%d cannot start (seed=%d)".formatted(brokerId, simulation.getSeed()), e);
@@ -130,10 +130,10 @@ public final class SimulatedBroker {
     }
 
     /** Returns the log of a partition, if the broker is ready and has one. */
-    public @Nullable ReplicaLog findLog(PartitionId partitionId) {
+    public @Nullable LocalLog findLog(PartitionId partitionId) {
         Broker ready = findReadyBroker();
         if (ready != null) {
-            for (ReplicaLog log : ready.getStorage()
+            for (LocalLog log : ready.getStorage()
                     .getLogStore(partitionId.getShardIndex(shardCount))
                     .getLogs()) {
                 if (log.getPartitionId().equals(partitionId)) {

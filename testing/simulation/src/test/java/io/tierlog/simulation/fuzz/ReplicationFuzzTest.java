@@ -14,7 +14,7 @@ import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.client.TestRecords;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -92,7 +92,7 @@ class ReplicationFuzzTest {
     /** The upload then finds the damage. */
     private static void damageSegment(
             SimulatedCluster cluster, SimulatedBroker broker, PartitionId partitionId, RandomGenerator random) {
-        ReplicaLog log = broker.findLog(partitionId);
+        LocalLog log = broker.findLog(partitionId);
         if (log == null || log.getSegments().isEmpty()) {
             return;
         }

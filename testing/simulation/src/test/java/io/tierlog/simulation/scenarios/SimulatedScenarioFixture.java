@@ -14,7 +14,7 @@ import io.tierlog.simulation.client.SimulatedConsumer;
 import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -87,12 +87,12 @@ abstract class SimulatedScenarioFixture {
                 .remoteLog();
     }
 
-    ReplicaLog getLog(SimulatedBroker broker) {
+    LocalLog getLog(SimulatedBroker broker) {
         return Objects.requireNonNull(broker.findLog(partitionId));
     }
 
     long getSyncedOffset(SimulatedBroker broker) {
-        ReplicaLog log = broker.findLog(partitionId);
+        LocalLog log = broker.findLog(partitionId);
         return log == null ? -1 : log.getSyncedPosition().endOffset();
     }
 

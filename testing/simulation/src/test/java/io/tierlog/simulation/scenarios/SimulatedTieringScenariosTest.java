@@ -7,7 +7,7 @@ import io.tierlog.broker.ReadSession;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.StoreCall;
-import io.tierlog.storage.ReplicaLog;
+import io.tierlog.storage.LocalLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -117,7 +117,7 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
         startCluster();
         store.setOutage(true);
         long uncachedEndOffset = history.getReportedLatestOffset();
-        ReplicaLog log = getLog(leader);
+        LocalLog log = getLog(leader);
         while (log.findTailRange(uncachedEndOffset, log.getHighWatermark(), 1) != null
                 || log.getHighWatermark() == uncachedEndOffset) {
             producer.produceBatches(1);

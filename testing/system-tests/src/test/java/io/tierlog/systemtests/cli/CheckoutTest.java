@@ -2,7 +2,7 @@ package io.tierlog.systemtests.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.common.system.ParallelCalls;
+import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;

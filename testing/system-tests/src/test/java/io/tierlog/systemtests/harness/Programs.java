@@ -15,7 +15,8 @@ import org.apache.kafka.common.utils.Utils;
 /** Finds and runs programs. */
 public final class Programs {
     /** Maven runs the tests in the module's directory. */
-    public static final Path REPOSITORY_ROOT = Path.of("").toAbsolutePath().getParent().getParent();
+    public static final Path REPOSITORY_ROOT =
+            Path.of("").toAbsolutePath().getParent().getParent();
 
     /** Where {@code scripts/install-tools} installs programs. */
     public static final Path TOOLS_DIRECTORY = REPOSITORY_ROOT.resolve(".tools");

@@ -71,7 +71,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
             "AWS_EC2_METADATA_DISABLED",
             "true");
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(TestCluster.class);
+    private static final Logger LOG = LoggerFactory.getLogger(TestCluster.class);
 
     private final Map<String, String> settings = new HashMap<>();
     private final Map<String, String> environment = new HashMap<>(System.getenv());
@@ -173,7 +173,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     /** Starts the stopped ones among {@code nodes}, without waiting for them. */
     public synchronized ClusterStarter launchNodes(NodeName... nodes) throws IOException, InterruptedException {
-        ClusterStarter starter = new ClusterStarter(directory, environment, LOGGER::info);
+        ClusterStarter starter = new ClusterStarter(directory, environment, LOG::info);
         starter.launchNodes(selectNodes(nodes));
         return starter;
     }
@@ -318,7 +318,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
             Utils.delete(directory.getPath().toFile());
             return;
         }
-        LOGGER.warn("The node logs of the failed test are in {}", directory.getPath());
+        LOG.warn("The node logs of the failed test are in {}", directory.getPath());
         if (System.getenv("TIERLOG_TEST_KEEP_DATA") == null) {
             Utils.delete(directory.getObjectStoreDirectory().toFile());
             for (File nodeDirectory : directory.getPath().toFile().listFiles(File::isDirectory)) {
@@ -342,6 +342,6 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     }
 
     private ClusterStopper createStopper() throws IOException {
-        return new ClusterStopper(directory, LOGGER::warn);
+        return new ClusterStopper(directory, LOG::warn);
     }
 }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** Injects faults into a local cluster, one after another. A fault may start while nodes still recover from the last. */
 final class RandomFaults {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RandomFaults.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RandomFaults.class);
 
     /** An upper bound for starting nodes on a machine with idle cores. On two busy cores a start takes up to 40 s. */
     private static final Duration EXPECTED_START_DURATION = Duration.ofSeconds(5);
@@ -77,7 +77,7 @@ final class RandomFaults {
     }
 
     private void injectFault(FaultKind kind, List<NodeName> brokers, List<NodeName> controllers) throws Exception {
-        LOGGER.info(
+        LOG.info(
                 "Injecting fault={}, with brokers={} and controllers={} in order of selection",
                 kind,
                 brokers,

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.PortRange;
 import io.tierlog.common.config.NodeConfig;
-import io.tierlog.common.http.HttpServer;
-import io.tierlog.common.security.NodeSecurity;
-import io.tierlog.common.security.PrivateFiles;
-import io.tierlog.common.system.SystemEnvironment;
+import io.tierlog.runtime.http.HttpServer;
+import io.tierlog.runtime.security.NodeSecurity;
+import io.tierlog.runtime.security.PrivateFiles;
+import io.tierlog.runtime.system.SystemEnvironment;
 import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.simulatedio.Mutations;
 import io.tierlog.systemtests.harness.Conditions;

@@ -1,0 +1,208 @@
+package io.tierlog.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.storage.batch.BatchValidator;
+import io.tierlog.storage.batch.TimestampRange;
+import io.tierlog.tiering.OffsetLocation;
+import io.tierlog.tiering.retention.RetentionPreview;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the calls of the protocol layer to the shards that own the partitions. Owned by the calling event loop: that of
+ * a shard, or the shard's connection loop.
+ */
+final class RoutingLogService implements LogService {
+    /** OffsetForLeaderEpoch carries no timeout of its own. */
+    private static final int EPOCH_END_TIMEOUT_MS = 5_000;
+
+    private final Shard shard;
+    private final List<ShardLink> links;
+    private final BatchValidator validator = new BatchValidator();
+    private final EventLoop loop;
+    private final List<Consumer<MetadataImage>> imageListeners = new CopyOnWriteArrayList<>();
+    private @Nullable MetadataImage image;
+
+    RoutingLogService(Shard shard, EventLoop loop, List<Shard> shards) {
+        this.loop = loop;
+        this.shard = shard;
+        this.links =
+                shards.stream().map(owner -> ShardLink.connectLoop(loop, owner)).toList();
+    }
+
+    /** Makes {@code newImage} current, and lets the shard apply it if this is the shard's own loop. */
+    void applyImage(MetadataImage newImage, long brokerEpoch) {
+        image = newImage;
+        if (loop.equals(shard.getLoop())) {
+            shard.applyImage(newImage, brokerEpoch);
+        }
+        imageListeners.forEach(listener -> listener.accept(newImage));
+    }
+
+    @Override
+    public int getShardIndex() {
+        return shard.getIndex();
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return loop;
+    }
+
+    @Override
+    public MetadataImage getImage() {
+        return Objects.requireNonNull(image, "The broker has not registered yet");
+    }
+
+    @Override
+    public void addImageListener(Consumer<MetadataImage> listener) {
+        imageListeners.add(listener);
+    }
+
+    @Override
+    public void appendBatch(
+            PartitionId partitionId,
+            int leaderEpoch,
+            ByteBuf records,
+            boolean waitForIsr,
+            int timeoutMs,
+            AppendCallback callback) {
+        boolean useLogAppendTime;
+        try {
+            Topic topic = getImage().getTopic(partitionId.topicId());
+            if (topic == null) {
+                throw new RequestException(
+                        Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
+            }
+            useLogAppendTime = topic.config().useLogAppendTime();
+            validateBatch(records, topic.config());
+        } catch (RequestException e) {
+            records.release();
+            callback.onFailed(e);
+            return;
+        }
+        new AppendOperation(
+                        getLink(partitionId),
+                        partitionId,
+                        leaderEpoch,
+                        records,
+                        waitForIsr,
+                        useLogAppendTime,
+                        timeoutMs,
+                        callback)
+                .submitAppend();
+    }
+
+    private void validateBatch(ByteBuf records, TopicConfig config) {
+        Clock clock = shard.getContext().environment().clock();
+        if (config.useLogAppendTime()) {
+            validator.validateBatch(
+                    records, config.maxMessageBytes(), clock.getWallClockMillis(), TimestampRange.UNLIMITED);
+        } else {
+            validator.validateBatch(
+                    records,
+                    config.maxMessageBytes(),
+                    BatchValidator.CREATE_TIME,
+                    TimestampRange.createRange(clock, config.timestampBeforeMaxMs(), config.timestampAfterMaxMs()));
+        }
+    }
+
+    @Override
+    public ReadSession openReadSession(String clientKey) {
+        return new ShardedReadSession(shard, loop, links, clientKey);
+    }
+
+    @Override
+    public CompletableFuture<ListedOffset> listOffset(
+            PartitionId partitionId, int leaderEpoch, long timestamp, int timeoutMs) {
+        return runLeaderRequest(
+                partitionId,
+                leaderEpoch,
+                timeoutMs,
+                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(request, timestamp));
+    }
+
+    @Override
+    public CompletableFuture<LogPosition> findEpochEnd(PartitionId partitionId, int leaderEpoch, int requestedEpoch) {
+        return runLeaderRequest(
+                partitionId,
+                leaderEpoch,
+                EPOCH_END_TIMEOUT_MS,
+                (LeaderRequest<LogPosition> request) -> OffsetQueries.findEpochEnd(request, requestedEpoch));
+    }
+
+    @Override
+    public CompletableFuture<Long> deleteRecords(PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs) {
+        return runLeaderRequest(
+                partitionId,
+                leaderEpoch,
+                timeoutMs,
+                (LeaderRequest<Long> request) -> LogAdministration.deleteRecords(request, offset));
+    }
+
+    @Override
+    public CompletableFuture<Void> flushPartition(PartitionId partitionId, boolean stopWrites, int timeoutMs) {
+        return runLeaderRequest(
+                        partitionId,
+                        -1,
+                        timeoutMs,
+                        (LeaderRequest<Long> request) -> LogAdministration.flushPartition(request, stopWrites))
+                .thenAccept(remoteEndOffset -> {});
+    }
+
+    @Override
+    public CompletableFuture<OffsetLocation> locateOffset(PartitionId partitionId, long offset) {
+        Shard owner = getLink(partitionId).owner();
+        return owner.callOnShard(
+                () -> owner.getReplica(partitionId).getTieredLog().locateOffset(offset));
+    }
+
+    @Override
+    public CompletableFuture<RetentionPreview> previewRetention(PartitionId partitionId, TopicConfig config) {
+        Shard owner = getLink(partitionId).owner();
+        return owner.callOnShard(() -> {
+            Replica replica = owner.getReplica(partitionId);
+            replica.checkLeader(-1);
+            return replica.getTieredLog().previewRetention(config);
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<ReplicaStatus>> describeReplicas() {
+        CompletableFuture<List<ReplicaStatus>> result = CompletableFuture.completedFuture(List.of());
+        for (ShardLink link : links) {
+            Shard owner = link.owner();
+            result = result.thenCombine(
+                    owner.callOnShard(() -> CompletableFuture.completedFuture(
+                            owner.getReplicas().stream().map(Replica::getStatus).toList())),
+                    (first, second) ->
+                            Stream.concat(first.stream(), second.stream()).toList());
+        }
+        return result;
+    }
+
+    private <T> CompletableFuture<T> runLeaderRequest(
+            PartitionId partitionId, int leaderEpoch, int timeoutMs, Consumer<LeaderRequest<T>> operation) {
+        Shard owner = getLink(partitionId).owner();
+        return owner.callOnShard(
+                () -> LeaderRequest.runRequest(owner.getReplica(partitionId), leaderEpoch, timeoutMs, operation));
+    }
+
+    private ShardLink getLink(PartitionId partitionId) {
+        return links.get(partitionId.getShardIndex(links.size()));
+    }
+}

@@ -1,0 +1,124 @@
+package io.tierlog.broker.group;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierlog.broker.LogService;
+import io.tierlog.broker.ReadSession;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.coordinator.CoordinatorConfig;
+import io.tierlog.coordinator.CoordinatorHost;
+import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Gives the group coordinator access to the offsets topic through one shard's {@link LogService}. */
+public final class OffsetsTopicAccess implements CoordinatorHost {
+    private static final int TIMEOUT_MS = 5_000;
+
+    /** Bounds the time for which replaying one read occupies the shard. */
+    private static final int READ_BYTES = 256 << 10;
+
+    private static final ReadSession.FetchOptions FETCH_OPTIONS =
+            new ReadSession.FetchOptions(1, READ_BYTES, TIMEOUT_MS, false, "");
+
+    private final LogService logService;
+
+    private OffsetsTopicAccess(LogService logService) {
+        this.logService = logService;
+    }
+
+    /** Starts the coordinator of a broker; {@code logServices} is in shard order. */
+    public static GroupCoordinator startCoordinator(
+            NodeEnvironment environment, CoordinatorConfig config, int brokerId, List<LogService> logServices) {
+        return GroupCoordinator.start(
+                environment,
+                config,
+                brokerId,
+                logServices.stream().map(OffsetsTopicAccess::new).toList());
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return logService.getEventLoop();
+    }
+
+    @Override
+    public MetadataImage getImage() {
+        return logService.getImage();
+    }
+
+    @Override
+    public void addImageListener(Runnable listener) {
+        logService.addImageListener(_ -> listener.run());
+    }
+
+    @Override
+    public CompletableFuture<Long> appendBatch(Leadership leadership, ByteBuffer batch) {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        logService.appendBatch(
+                leadership.partitionId(),
+                leadership.leaderEpoch(),
+                Unpooled.wrappedBuffer(batch),
+                true,
+                TIMEOUT_MS,
+                new LogService.AppendCallback() {
+                    @Override
+                    public void onAppended(
+                            long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs) {
+                        result.complete(baseOffset);
+                    }
+
+                    @Override
+                    public void onFailed(RequestException failure) {
+                        result.completeExceptionally(failure);
+                    }
+                });
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Long> confirmHighWatermark(Leadership leadership) {
+        return logService
+                .listOffset(
+                        leadership.partitionId(),
+                        leadership.leaderEpoch(),
+                        ListOffsetsRequest.LATEST_TIMESTAMP,
+                        TIMEOUT_MS)
+                .thenApply(LogService.ListedOffset::offset);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> readBatches(Leadership leadership, long offset) {
+        CompletableFuture<ByteBuffer> result = new CompletableFuture<>();
+        ReadSession session = logService.openReadSession(Topic.OFFSETS_TOPIC_NAME);
+        session.updatePartition(leadership.partitionId(), offset, leadership.leaderEpoch(), -1, READ_BYTES);
+        session.fetchRecords(FETCH_OPTIONS, reads -> {
+            for (ReadSession.PartitionRead read : reads) {
+                ByteBuffer batches = ByteBuffer.wrap(ByteBufUtil.getBytes(read.records()));
+                read.records().release();
+                if (read.error() == Errors.NONE) {
+                    result.complete(batches);
+                } else {
+                    result.completeExceptionally(new RequestException(
+                            read.error(),
+                            "Reading offset=%d of %s failed: %s".formatted(offset, leadership, read.error())));
+                }
+            }
+            result.complete(ByteBuffer.allocate(0));
+            getEventLoop().execute(session::close);
+        });
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Long> deleteRecords(Leadership leadership, long offset) {
+        return logService.deleteRecords(leadership.partitionId(), leadership.leaderEpoch(), offset, TIMEOUT_MS);
+    }
+}

@@ -1,4 +1,0 @@
-@NullMarked
-package io.tierlog.common.http;
-
-import org.jspecify.annotations.NullMarked;

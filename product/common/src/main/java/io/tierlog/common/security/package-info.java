@@ -1,4 +1,0 @@
-@NullMarked
-package io.tierlog.common.security;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,0 @@
-@NullMarked
-package io.tierlog.common.system;
-
-import org.jspecify.annotations.NullMarked;

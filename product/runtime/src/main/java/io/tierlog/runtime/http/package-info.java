@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.runtime.http;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.runtime.security;
+
+import org.jspecify.annotations.NullMarked;

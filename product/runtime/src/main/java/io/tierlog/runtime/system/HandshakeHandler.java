@@ -1,0 +1,139 @@
+package io.tierlog.runtime.system;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tierlog.common.config.ClusterSecret;
+import io.tierlog.common.io.Network;
+import io.tierlog.runtime.security.NodeSecurity;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the handshake of an accepted channel (magic, protocol version and service index, each a 32-bit big-endian
+ * integer), and then moves the channel to the event loop of that service, where the peer authenticates.
+ */
+final class HandshakeHandler extends ChannelInboundHandlerAdapter {
+
+    static final int PROTOCOL_VERSION = 1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HandshakeHandler.class);
+    private static final int HANDSHAKE_BYTES = 3 * Integer.BYTES;
+
+    private final List<Network.Service> services;
+    private final ReceiveBufferAllocator receiveAllocator = new ReceiveBufferAllocator();
+    private final ByteBuf handshake;
+    private final NodeSecurity security;
+    private final PendingChannels pendingChannels;
+    private boolean isComplete;
+
+    HandshakeHandler(
+            Channel channel, List<Network.Service> services, NodeSecurity security, PendingChannels pendingChannels) {
+        this.services = services;
+        this.security = security;
+        this.pendingChannels = pendingChannels;
+        this.handshake = channel.alloc().ioBuffer(HANDSHAKE_BYTES, HANDSHAKE_BYTES);
+        pendingChannels.addChannel(channel);
+        // Reading exactly the handshake leaves all frames in the socket until the channel has moved.
+        receiveAllocator.setTarget(handshake);
+        channel.config().setRecvByteBufAllocator(receiveAllocator);
+    }
+
+    static ByteBuf encodeHandshake(ByteBufAllocator allocator, PeerMode mode, int serviceIndex) {
+        return allocator
+                .ioBuffer(HANDSHAKE_BYTES)
+                .writeInt(mode.magic)
+                .writeInt(PROTOCOL_VERSION)
+                .writeInt(serviceIndex);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ((ByteBuf) message).release();
+        Channel channel = context.channel();
+        if (isComplete) {
+            // Netty drains a socket whose peer has closed it, even with autoRead off; the stream now has a gap.
+            channel.close();
+            return;
+        }
+        if (handshake.isWritable()) {
+            return;
+        }
+        isComplete = true;
+        receiveAllocator.setTarget(null);
+        channel.config().setAutoRead(false);
+        int magic = handshake.readInt();
+        int version = handshake.readInt();
+        int serviceIndex = handshake.readInt();
+        PeerMode mode = PeerMode.selectMode(security);
+        if (magic != mode.magic) {
+            refuseChannel(channel, mode.describeMismatch(magic));
+        } else if (version != PROTOCOL_VERSION) {
+            refuseChannel(
+                    channel,
+                    "protocolVersion=%d, but this release supports only version %d"
+                            .formatted(version, PROTOCOL_VERSION));
+        } else if (serviceIndex < 0 || serviceIndex >= services.size()) {
+            refuseChannel(channel, "serviceIndex=%d, but serviceCount=%d".formatted(serviceIndex, services.size()));
+        } else {
+            channel.deregister().addListener(_ -> moveChannel(channel, serviceIndex));
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+
+        receiveAllocator.setTarget(null);
+        handshake.release();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        LOG.debug("The handshake of channel={} failed", context.channel(), error);
+        context.close();
+    }
+
+    private void moveChannel(Channel channel, int serviceIndex) {
+        Network.Service service = services.get(serviceIndex);
+        if (!channel.isActive()) {
+            return;
+        }
+        channel.pipeline().remove(this);
+        NettyEventLoop loop = (NettyEventLoop) service.loop();
+        NettyEventLoop.unwrap(loop).register(channel).addListener(registration -> {
+            if (registration.isSuccess()) {
+                loop.runTask(() -> {
+                    ClusterSecret secret = security.secret();
+                    if (secret == null) {
+                        acceptChannel(channel, service);
+                    } else {
+                        new PeerAuthenticator(
+                                        secret,
+                                        security.findPeerIdentity(),
+                                        true,
+                                        serviceIndex,
+                                        () -> loop.runTask(() -> acceptChannel(channel, service)),
+                                        reason -> pendingChannels.reportFailure(channel, reason))
+                                .startAuthentication(channel);
+                    }
+                    channel.config().setAutoRead(true);
+                });
+            }
+        });
+    }
+
+    private void acceptChannel(Channel channel, Network.Service service) {
+        pendingChannels.removeChannel(channel);
+        TcpConnection connection = new TcpConnection((NettyEventLoop) service.loop(), receiveAllocator);
+        connection.attachChannel(channel);
+        connection.setHandler(service.acceptor().apply(connection));
+    }
+
+    private void refuseChannel(Channel channel, String reason) {
+        pendingChannels.reportFailure(channel, reason);
+        channel.close();
+    }
+}

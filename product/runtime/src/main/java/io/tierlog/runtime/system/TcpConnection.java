@@ -1,0 +1,207 @@
+package io.tierlog.runtime.system;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.Network;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One end of a TCP connection, owned by its event loop. A frame is a 32-bit big-endian length and that many bytes.
+ *
+ * <p>A frame that lies within one read is delivered as a slice of the read buffer. For any other frame a buffer of its
+ * exact size is allocated once, and an unencrypted socket is read straight into it.
+ */
+final class TcpConnection extends ChannelInboundHandlerAdapter implements Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
+
+    private final NettyEventLoop loop;
+    private final ReceiveBufferAllocator receiveAllocator;
+    private final List<ByteBuf> framesBeforeConnect = new ArrayList<>();
+    private @Nullable ConnectionHandler handler;
+    private @Nullable Channel channel;
+    private @Nullable ByteBuf partialFrame;
+    private int partialLength;
+    private int partialLengthBytes;
+    private boolean isEncrypted;
+    private boolean isClosed;
+
+    TcpConnection(NettyEventLoop loop, ReceiveBufferAllocator receiveAllocator) {
+        this.loop = loop;
+        this.receiveAllocator = receiveAllocator;
+    }
+
+    void setHandler(ConnectionHandler handler) {
+        this.handler = handler;
+    }
+
+    /** Takes over an established channel, and sends the frames that have waited for it. */
+    void attachChannel(Channel established) {
+        channel = established;
+        isEncrypted = established.pipeline().get(SslHandler.class) != null;
+        established.pipeline().addLast(this);
+        framesBeforeConnect.forEach(frame -> writeFrame(established, frame));
+        framesBeforeConnect.clear();
+        established.flush();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Closes the connection and tells the handler, unless it is closed already. */
+    void failConnection() {
+        if (!isClosed) {
+            close();
+            if (handler != null) {
+                loop.runTask(handler::onClosed);
+            }
+        }
+    }
+
+    @Override
+    public void send(ByteBuf frame) {
+        if (isClosed) {
+            frame.release();
+        } else if (channel == null) {
+            framesBeforeConnect.add(frame);
+        } else {
+            writeFrame(channel, frame);
+            channel.flush();
+        }
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        framesBeforeConnect.forEach(ByteBuf::release);
+        framesBeforeConnect.clear();
+        ByteBuf incompleteFrame = takePartialFrame();
+        if (incompleteFrame != null) {
+            incompleteFrame.release();
+        }
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares contents.
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        if (input == partialFrame) {
+            input.release();
+            deliverPartialFrameIfComplete();
+            return;
+        }
+        try {
+            while (input.isReadable() && !isClosed) {
+                decodeInput(context, input);
+            }
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failConnection();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        // This may run within send, so the handler is told later, by channelInactive.
+        context.close();
+        if (error instanceof IOException || error.getCause() instanceof SSLException) {
+            LOG.debug("channel={} failed: {}", context.channel(), error.toString());
+        } else {
+            loop.reportFatalError(error);
+        }
+    }
+
+    private void decodeInput(ChannelHandlerContext context, ByteBuf input) {
+        if (partialFrame != null) {
+            partialFrame.writeBytes(input, Math.min(input.readableBytes(), partialFrame.writableBytes()));
+            deliverPartialFrameIfComplete();
+        } else if (partialLengthBytes == 0 && input.readableBytes() >= Integer.BYTES) {
+            beginFrame(context, input.readInt(), input);
+        } else {
+            // After four shifts no bit of an earlier length remains.
+            partialLength = (partialLength << Byte.SIZE) | input.readUnsignedByte();
+            if (++partialLengthBytes == Integer.BYTES) {
+                partialLengthBytes = 0;
+                beginFrame(context, partialLength, input);
+            }
+        }
+    }
+
+    private void beginFrame(ChannelHandlerContext context, int length, ByteBuf input) {
+        if (length < 0 || length > Network.MAX_FRAME_BYTES) {
+            logInvalidLength(context.channel(), length);
+            failConnection();
+        } else if (length <= input.readableBytes()) {
+            deliverFrame(input.readSlice(length));
+        } else {
+            partialFrame = context.alloc().ioBuffer(length, length);
+            receiveAllocator.setTarget(isEncrypted ? null : partialFrame);
+        }
+    }
+
+    private void deliverPartialFrameIfComplete() {
+        ByteBuf frame = partialFrame;
+        if (frame != null && !frame.isWritable()) {
+            takePartialFrame();
+            deliverFrame(frame);
+            frame.release();
+        }
+    }
+
+    private @Nullable ByteBuf takePartialFrame() {
+        ByteBuf frame = partialFrame;
+        partialFrame = null;
+        receiveAllocator.setTarget(null);
+        return frame;
+    }
+
+    private void deliverFrame(ByteBuf frame) {
+        if (handler != null && !loop.isStopped()) {
+            try {
+                handler.onFrame(frame);
+            } catch (Throwable error) {
+                close();
+                loop.reportFatalError(error);
+            }
+        }
+    }
+
+    /** Queues the length and the frame, which the next flush passes to one gathering write. */
+    private static void writeFrame(Channel channel, ByteBuf frame) {
+        int length = frame.readableBytes();
+        if (length > Network.MAX_FRAME_BYTES) {
+            logInvalidLength(channel, length);
+            frame.release();
+            channel.close();
+            return;
+        }
+        channel.write(channel.alloc().ioBuffer(Integer.BYTES).writeInt(length), channel.voidPromise());
+        channel.write(frame, channel.voidPromise());
+    }
+
+    private static void logInvalidLength(Channel channel, int length) {
+        LOG.warn(
+                "Closing channel={}: frameLength={} is outside the range from 0 to {}",
+                channel,
+                length,
+                Network.MAX_FRAME_BYTES);
+    }
+}

@@ -1,0 +1,100 @@
+package io.tierlog.runtime.system;
+
+import io.tierlog.common.io.Threads;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets the scheduling attributes of the calling thread on Linux, where the JVM ignores {@link Thread#setPriority}. They
+ * last for the thread's life, and the threads that it starts inherit them. See journal/thread-priorities.md.
+ */
+public final class ThreadPriorities {
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
+
+    /** The number of sched_setattr, which sched_getattr follows. Most C libraries have no function for either. */
+    private static final @Nullable Long SCHED_SETATTR = Map.of("Linux amd64", 314L, "Linux aarch64", 274L)
+            .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+
+    private static final long ATTRIBUTES_BYTES = 48;
+    private static final long POLICY_OFFSET = 4;
+    private static final long NICE_OFFSET = 16;
+    private static final long TIME_SLICE_OFFSET = 24;
+
+    /** The policy of a thread that never preempts another one when it wakes up. */
+    private static final int SCHED_BATCH = 3;
+
+    private static final int BACKGROUND_NICE_INCREMENT = 6;
+
+    /**
+     * About a tenth of a live thread's share. Less (nice 19 or SCHED_IDLE) inverts priorities: a safepoint waits for every
+     * preempted Java thread.
+     */
+    private static final int COLD_NICE_INCREMENT = 10;
+
+    /** Since Linux 6.12, a thread that wakes up preempts one with a longer time slice. Earlier kernels ignore it. */
+    private static final long LIVE_WORKER_TIME_SLICE_NANOS = 100_000;
+
+    private static final long EVENT_LOOP_TIME_SLICE_NANOS = 300_000;
+    private static final long DEFAULT_TIME_SLICE = 0;
+
+    private ThreadPriorities() {}
+
+    /** Makes the calling thread a worker of {@code priority}. */
+    public static void applyPriority(Threads.Priority priority) {
+        switch (priority) {
+            case LIVE -> setAttributes(0, LIVE_WORKER_TIME_SLICE_NANOS);
+            case BACKGROUND -> setAttributes(BACKGROUND_NICE_INCREMENT, DEFAULT_TIME_SLICE);
+            case COLD -> setAttributes(COLD_NICE_INCREMENT, DEFAULT_TIME_SLICE);
+        }
+    }
+
+    static void applyEventLoopPriority() {
+        setAttributes(0, EVENT_LOOP_TIME_SLICE_NANOS);
+    }
+
+    private static void setAttributes(int niceIncrement, long timeSliceNanos) {
+        if (SCHED_SETATTR == null) {
+            return;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MethodHandle systemCall = linkSystemCall();
+            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+            long result = (long) systemCall.invokeExact(SCHED_SETATTR + 1, 0L, attributes, ATTRIBUTES_BYTES, 0L);
+            if (result == 0) {
+                if (niceIncrement > 0) {
+                    int niceValue = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + niceIncrement;
+                    attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, SCHED_BATCH);
+                    attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, niceValue);
+                }
+                attributes.set(ValueLayout.JAVA_LONG, TIME_SLICE_OFFSET, timeSliceNanos);
+                result = (long) systemCall.invokeExact(SCHED_SETATTR.longValue(), 0L, attributes, 0L, 0L);
+            }
+            LOG.debug("Set niceIncrement={}, timeSliceNanos={}: result={}", niceIncrement, timeSliceNanos, result);
+        } catch (Throwable error) {
+            LOG.warn("Cannot set the scheduling attributes; the thread keeps the normal priority", error);
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle linkSystemCall() {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("syscall"),
+                FunctionDescriptor.of(
+                        ValueLayout.JAVA_LONG,
+                        ValueLayout.JAVA_LONG,
+                        ValueLayout.JAVA_LONG,
+                        ValueLayout.ADDRESS,
+                        ValueLayout.JAVA_LONG,
+                        ValueLayout.JAVA_LONG),
+                Linker.Option.firstVariadicArg(1));
+    }
+}

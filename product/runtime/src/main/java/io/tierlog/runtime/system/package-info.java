@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.runtime.system;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,143 @@
+package io.tierlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local log of one replica: a sequence of epoch markers, which take no offset, and record batches. Owned by the
+ * shard's event loop. A change is visible at once and durable later, in the order of the calls; after a crash the log
+ * has a prefix of its changes that includes all synced ones. While a future of {@link #truncate} or {@link #reset} is
+ * pending, the caller makes no other change but {@link #delete}, and {@link #deleteSegmentsBelow} and {@link
+ * #closeSegment} have no effect.
+ */
+public interface LocalLog {
+    /** Receives the events of one log, on the shard's event loop and never from within a call to the log. */
+    interface Listener {
+        /** Reports that {@link #getSyncedPosition} may have changed; at most once per WAL write. */
+        void onSynced();
+
+        /** Reports that a reader found the file of {@code segment} missing, short, unreadable or corrupt. */
+        void onSegmentDamaged(LocalSegment segment);
+    }
+
+    PartitionId getPartitionId();
+
+    void setListener(Listener listener);
+
+    /** Returns the first local offset, which is a segment boundary, or the end offset if no segment is local. */
+    long getStartOffset();
+
+    long getEndOffset();
+
+    /** Returns the epoch of the last epoch marker, or {@link LogPosition#NO_EPOCH}. */
+    int getLastEpoch();
+
+    /** Returns the end of the longest prefix of the current log that is on stable storage. */
+    LogPosition getSyncedPosition();
+
+    /**
+     * Returns the epoch markers in epoch order; several may have the same offset. Old epoch markers are dropped with their segments,
+     * but the last one below the start offset stays. The epoch marker that {@link #reset} sets has the offset of the reset.
+     */
+    List<EpochStart> getEpochs();
+
+    /** Returns the highest offset known to be committed: at least the start offset. A restart may lower it. */
+    long getHighWatermark();
+
+    /** Raises the high watermark to {@code offset}, at most the end offset. A lower value has no effect. */
+    void advanceHighWatermark(long offset);
+
+    /** Appends the epoch marker of an epoch above the last one, and closes the open segment. */
+    void appendEpochMarker(int epoch);
+
+    /**
+     * Checks a validated batch against its producer's state.
+     *
+     * @return the original of a retried batch, or null if the batch is new or has no producer id
+     * @throws RequestException for a stale producer epoch, a sequence gap, an unknown producer, or the retry of a
+     *     committed batch whose offset is no longer known
+     */
+    @Nullable
+    AppendedBatch checkSequence(ByteBuf batch);
+
+    /** Copies one validated batch to the end of the log, with the next offsets and the last epoch in its header. */
+    void appendAsLeader(ByteBuf batch);
+
+    /**
+     * Copies the readable batches to the end of the log, unchanged and without sequence checks.
+     *
+     * @throws CorruptDataException if a checksum, an offset or an epoch is wrong; nothing is appended then
+     */
+    void appendAsFollower(ByteBuf batches) throws CorruptDataException;
+
+    /** Closes the open segment, if there is one. The next batch starts a new segment, so none is ever empty. */
+    void closeSegment();
+
+    /**
+     * Removes the epoch markers above {@code position.epoch()} and the batches from {@code position.endOffset()} on, and rolls
+     * producer state back. The offset is a batch boundary at or above the high watermark, or the start of any segment,
+     * which lowers the high watermark to it. A segment that is cut becomes the open one, and so does a closed one that
+     * ends at {@code position} in its epoch.
+     *
+     * <p>The future completes when the truncation is durable; unlike other changes, it may become visible only shortly
+     * before that. If a damaged file prevents a cut inside a segment, the future fails with {@link CorruptDataException}
+     * and nothing changes. A truncation at a segment boundary never fails.
+     */
+    CompletableFuture<Void> truncate(LogPosition position);
+
+    /**
+     * Discards the whole log and restarts it at {@code position}, which also becomes the high watermark. The future
+     * completes when that is durable.
+     *
+     * @param producerSnapshot from {@link #readProducerSnapshot}, or empty for no producers
+     */
+    CompletableFuture<Void> reset(LogPosition position, byte[] producerSnapshot);
+
+    /** Deletes the log and its files. No further call is allowed; the partition may be opened again at once. */
+    void delete();
+
+    /**
+     * Finds whole batches in the tail cache, from the one that contains {@code offset} on. The range has at least one
+     * batch, lies in one segment, ends at or below {@code limitOffset} (a batch boundary above {@code offset}), and
+     * otherwise has at most {@code maxBytes}.
+     *
+     * @return null if {@code offset} is only on disk
+     */
+    @Nullable
+    TailRange findTailRange(long offset, long limitOffset, int maxBytes);
+
+    /** Returns a read-only, random-access view of the segments in offset order. Only the last may be open. */
+    List<LocalSegment> getSegments();
+
+    /** Returns the segment that contains {@code offset}, or null. */
+    @Nullable
+    LocalSegment findSegment(long offset);
+
+    /** Returns the bytes of all batches, whether in segment files or still only in the WAL. */
+    long getSizeBytes();
+
+    /**
+     * Returns a reader of the file of {@code segment} that covers at least the offsets below {@code minEndOffset}, and
+     * writes cached batches to the file first if necessary. It holds no resource. The future fails if the segment is
+     * removed meanwhile.
+     */
+    CompletableFuture<SegmentReader> openSegment(LocalSegment segment, long minEndOffset);
+
+    /**
+     * Returns the producer state at {@code offset}, a batch boundary from the start offset to the end offset. It omits
+     * batches that can no longer be retried, so its bytes depend on the time of the call.
+     */
+    CompletableFuture<byte[]> readProducerSnapshot(long offset);
+
+    /** Deletes the closed segments that end at or below {@code offset}, which the caller has seen committed remotely. */
+    void deleteSegmentsBelow(long offset);
+
+    /** Starts to replace the file of a closed, damaged segment with batches from another replica. */
+    SegmentRepair startRepair(LocalSegment segment);
+}

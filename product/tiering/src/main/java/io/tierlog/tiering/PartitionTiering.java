@@ -1,0 +1,80 @@
+package io.tierlog.tiering;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.retention.RetentionPreview;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One replica's history across both tiers. On every replica it closes and evicts the segments that the metadata log has
+ * committed; on the leader it also uploads, seals manifest pages and applies retention. Owned by the shard's event
+ * loop; futures may complete on any thread.
+ *
+ * <p>Reads wait for their share of the cold budget and retry while the store or a repair is unavailable. They fail only
+ * when the log is closed or the offset has expired; a caller that loses interest cancels the future.
+ */
+public interface PartitionTiering {
+    /** The value of {@link #getWriteDelayMs} that refuses the write. */
+    int REFUSE_WRITE = -1;
+
+    /** Passes the current metadata, whenever the topic's settings or the remote chain have changed. */
+    void updateMetadata(Topic topic, RemoteLog remoteLog);
+
+    /** Starts the leader's work. The local log is valid, and continues the remote chain. */
+    void startLeading(int leaderEpoch);
+
+    /** Reports that the leader's epoch marker is committed, so that the segment which it closed ends there on every replica. */
+    void onEpochMarkerCommitted();
+
+    void stopLeading();
+
+    /** Reports a higher high watermark, or a newly closed or damaged segment. It is on the hot path and must be cheap. */
+    void onLogChanged();
+
+    /**
+     * Returns verified, whole batches from the local disk or the store, from the one that contains {@code offset} on: at
+     * least one, none at or above {@code limitOffset}, and otherwise at most {@code maxBytes}. The caller releases them.
+     *
+     * @param offset at or above the log start offset, and not in a gap
+     * @param remoteOnly ignores the local log, which a read-only leader cannot trust
+     * @param clientKey identifies the client among which the cold budget is shared
+     */
+    CompletableFuture<ByteBuf> readBatches(
+            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey);
+
+    /** Returns the first record from the log start offset up to {@code limitOffset} at or after {@code timestamp}. */
+    CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long limitOffset, boolean remoteOnly);
+
+    /** Returns the first record with the highest timestamp from the log start offset up to {@code limitOffset}. */
+    CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly);
+
+    /** Returns the producer state that the last remote segment holds, or an empty array if there is none. */
+    CompletableFuture<byte[]> readRemoteProducerSnapshot();
+
+    /**
+     * Decides on a write of {@code sizeBytes} to the leader under disk pressure. It is on the hot path.
+     *
+     * @param diskPressure the highest {@link ShardTiering#getDiskPressure} among the leader and its ISR
+     * @return how long to throttle the producer, 0 for not at all, or {@link #REFUSE_WRITE}
+     */
+    int getWriteDelayMs(float diskPressure, int sizeBytes);
+
+    /** Returns the bytes of the local batches at or above the remote end offset. */
+    long getBacklogBytes();
+
+    /** Returns how long the oldest closed segment has been waiting for its upload, or 0. */
+    long getBacklogAgeMs();
+
+    /** Returns the local segment and the object that hold {@code offset}. It makes one attempt to load a manifest page. */
+    CompletableFuture<OffsetLocation> locateOffset(long offset);
+
+    /** Returns what retention would delete now under {@code config}. It makes one attempt to load each manifest page. */
+    CompletableFuture<RetentionPreview> previewRetention(TopicConfig config);
+
+    /** Stops all work, before the log is deleted. */
+    void close();
+}

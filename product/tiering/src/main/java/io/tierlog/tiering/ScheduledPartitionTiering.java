@@ -1,0 +1,312 @@
+package io.tierlog.tiering;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.pressure.BacklogAge;
+import io.tierlog.tiering.pressure.DiskMonitor;
+import io.tierlog.tiering.pressure.WriteThrottle;
+import io.tierlog.tiering.read.ReplicaReader;
+import io.tierlog.tiering.retention.LocalEviction;
+import io.tierlog.tiering.retention.RemoteRetention;
+import io.tierlog.tiering.retention.RetentionPreview;
+import io.tierlog.tiering.scrub.ReplicaScrubber;
+import io.tierlog.tiering.scrub.ScrubbedReplica;
+import io.tierlog.tiering.upload.LeaderUploads;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects the parts of one replica's tiering. Owned by the shard's event loop. The parts are level-triggered: every event
+ * only requests an evaluation, in which each part compares the log with the metadata and starts what is due.
+ */
+final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedReplica {
+    private static final long LARGE_SEGMENT_CLOSE_INTERVAL_NANOS =
+            Duration.ofMillis(250).toNanos();
+    private static final long SMALL_SEGMENT_CLOSE_INTERVAL_NANOS =
+            Duration.ofSeconds(10).toNanos();
+
+    private record Leadership(LeaderUploads uploads, RemoteRetention retention) {}
+
+    private final TieringScheduler shard;
+    private final LocalLog log;
+    private final PartitionId partitionId;
+    private final ReplicaReader reader;
+    private final LocalEviction eviction;
+    private final ReplicaScrubber scrubber;
+    private final WriteThrottle throttle;
+    private final BacklogAge backlogAge = new BacklogAge();
+    private @Nullable Topic topic;
+    private RemoteLog remoteLog = RemoteLog.EMPTY;
+    private @Nullable Leadership leadership;
+    private long reportedBacklogBytes;
+    private float isrPressure;
+    private long lastEarlyCloseNanos;
+    private boolean earlyCloseScheduled;
+    private boolean logChanged;
+    private boolean epochMarkerCommitted;
+    private boolean closed;
+
+    ScheduledPartitionTiering(TieringScheduler shard, LocalLog log) {
+        this.shard = shard;
+        this.log = log;
+        this.partitionId = log.getPartitionId();
+        this.lastEarlyCloseNanos = shard.context.getMonotonicNanos();
+        this.throttle = new WriteThrottle(lastEarlyCloseNanos);
+        this.reader = new ReplicaReader(shard.context, shard.coldReads, this);
+        this.eviction = new LocalEviction(shard.context, shard.coldReads, this, shard.evictedBytes);
+        this.scrubber = new ReplicaScrubber(shard.scrubber, this);
+    }
+
+    @Override
+    public void updateMetadata(Topic newTopic, RemoteLog newRemoteLog) {
+        topic = newTopic;
+        remoteLog = newRemoteLog;
+        requestEvaluation();
+    }
+
+    @Override
+    public void startLeading(int leaderEpoch) {
+        stopLeading();
+        leadership = new Leadership(
+                new LeaderUploads(shard.uploadResources, shard.coldReads, this, leaderEpoch),
+                new RemoteRetention(shard.context, shard.coldReads, this, leaderEpoch));
+        requestEvaluation();
+    }
+
+    @Override
+    public void onEpochMarkerCommitted() {
+        epochMarkerCommitted = true;
+        onLogChanged();
+    }
+
+    @Override
+    public boolean isEpochMarkerCommitted() {
+        return epochMarkerCommitted;
+    }
+
+    @Override
+    public void stopLeading() {
+        epochMarkerCommitted = false;
+        if (leadership != null) {
+            leadership.uploads().stopUploads();
+            leadership = null;
+            isrPressure = 0;
+        }
+    }
+
+    @Override
+    public void onLogChanged() {
+        if (!logChanged && !closed) {
+            logChanged = true;
+            shard.evaluateAfterLogChange(this);
+        }
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> readBatches(
+            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
+        return reader.readBatches(offset, limitOffset, maxBytes, remoteOnly, clientKey);
+    }
+
+    @Override
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
+            long timestamp, long limitOffset, boolean remoteOnly) {
+        return reader.findTimestamp(timestamp, limitOffset, remoteOnly);
+    }
+
+    @Override
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly) {
+        return reader.findMaxTimestamp(limitOffset, remoteOnly);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readRemoteProducerSnapshot() {
+        return reader.readRemoteProducerSnapshot();
+    }
+
+    @Override
+    public int getWriteDelayMs(float diskPressure, int sizeBytes) {
+        isrPressure = diskPressure;
+        // Writes raise the backlog even while the high watermark stands still.
+        onLogChanged();
+        if (diskPressure < DiskMonitor.THROTTLE_PRESSURE || getTopic().isInternal()) {
+            throttle.recordUnthrottledWrite(sizeBytes);
+            return 0;
+        }
+        int writeCount = sizeBytes > 0 ? 1 : 0;
+        if (diskPressure >= 1) {
+            shard.refusedWriteCount.add(writeCount);
+            return REFUSE_WRITE;
+        }
+        int delayMs = throttle.computeDelayMs(
+                diskPressure, computeBacklogShare(), sizeBytes, shard.context.getMonotonicNanos());
+        shard.throttledWriteCount.add(delayMs > 0 ? writeCount : 0);
+        return delayMs;
+    }
+
+    @Override
+    public long getBacklogBytes() {
+        return closed ? 0 : eviction.computeBacklogBytes();
+    }
+
+    @Override
+    public long getBacklogAgeMs() {
+        return backlogAge.computeAgeNanos(shard.context.getMonotonicNanos()) / 1_000_000;
+    }
+
+    @Override
+    public CompletableFuture<OffsetLocation> locateOffset(long offset) {
+        LocalSegment segment = log.findSegment(offset);
+        OffsetLocation.LocalFile file = segment == null ? null : OffsetLocation.LocalFile.describeSegment(segment);
+        RemoteChain chain = getChain();
+        return shard.coldReads
+                .findEntry(chain, offset)
+                .thenApply(entry -> new OffsetLocation(
+                        file,
+                        entry.filter(found -> found.startOffset() <= offset)
+                                .map(found -> OffsetLocation.RemoteObject.describeEntry(chain, found))
+                                .orElse(null)));
+    }
+
+    @Override
+    public CompletableFuture<RetentionPreview> previewRetention(TopicConfig config) {
+        return RetentionPreview.computePreview(shard.coldReads, this, config, this::getBacklogBytes);
+    }
+
+    @Override
+    public ReplicaScrubber getScrubber() {
+        return scrubber;
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            stopLeading();
+            reportBacklog(0);
+            shard.removeReplica(this);
+            reader.failPendingReads();
+        }
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+        return shard.loop;
+    }
+
+    @Override
+    public LocalLog getLog() {
+        return log;
+    }
+
+    @Override
+    public PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    @Override
+    public Topic getTopic() {
+        return Objects.requireNonNull(topic, "updateMetadata has not been called");
+    }
+
+    @Override
+    public RemoteLog getRemoteLog() {
+        return remoteLog;
+    }
+
+    @Override
+    public MetadataImage getImage() {
+        return shard.getImage();
+    }
+
+    @Override
+    public boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public void requestEvaluation() {
+        if (!closed) {
+            shard.evaluateSoon(this);
+        }
+    }
+
+    LocalEviction getEviction() {
+        return eviction;
+    }
+
+    void evaluateState() {
+        logChanged = false;
+        long nowNanos = shard.context.getMonotonicNanos();
+        long deadlineMs = eviction.evaluateState();
+        reportBacklog(eviction.computeBacklogBytes());
+        if (leadership != null) {
+            throttle.updateRate(nowNanos);
+            closeSegmentEarly(nowNanos);
+            leadership.uploads().evaluateState();
+            deadlineMs = Math.min(deadlineMs, leadership.retention().evaluateState(reportedBacklogBytes));
+        }
+        LocalSegment openSegment = findOpenSegment();
+        backlogAge.recordBacklog(
+                remoteLog.endOffset(),
+                openSegment != null ? openSegment.getStartOffset() : log.getEndOffset(),
+                nowNanos);
+        shard.setDeadline(this, deadlineMs);
+    }
+
+    /**
+     * Makes the open segment uploadable under pressure, unless closed segments are still waiting. Small segments free
+     * little and cost requests, so they are closed only when producers are throttled, and rarely.
+     */
+    private void closeSegmentEarly(long nowNanos) {
+        float pressure = Math.max(isrPressure, shard.getDiskPressure());
+        LocalSegment segment = pressure < DiskMonitor.UPLOAD_PRIORITY_PRESSURE ? null : findOpenSegment();
+        if (segment == null || segment.getStartOffset() > remoteLog.endOffset()) {
+            return;
+        }
+        boolean large = computeBacklogShare() >= 0.5;
+        if (!large && pressure < DiskMonitor.THROTTLE_PRESSURE) {
+            return;
+        }
+        long intervalNanos = large ? LARGE_SEGMENT_CLOSE_INTERVAL_NANOS : SMALL_SEGMENT_CLOSE_INTERVAL_NANOS;
+        long remainingNanos = intervalNanos - (nowNanos - lastEarlyCloseNanos);
+        if (remainingNanos <= 0) {
+            lastEarlyCloseNanos = nowNanos;
+            log.closeSegment();
+        } else if (!earlyCloseScheduled) {
+            earlyCloseScheduled = true;
+            shard.loop.schedule(remainingNanos, () -> {
+                earlyCloseScheduled = false;
+                requestEvaluation();
+            });
+        }
+    }
+
+    private @Nullable LocalSegment findOpenSegment() {
+        List<LocalSegment> segments = log.getSegments();
+        return segments.isEmpty() || segments.getLast().isClosed() ? null : segments.getLast();
+    }
+
+    /** Returns this replica's backlog relative to the broker's mean, at most 1. */
+    private double computeBacklogShare() {
+        return Math.min(1, reportedBacklogBytes / (double) Math.max(1, shard.diskMonitor.computeMeanBacklogBytes()));
+    }
+
+    private void reportBacklog(long backlogBytes) {
+        shard.diskMonitor.changeBacklog(reportedBacklogBytes, backlogBytes);
+        reportedBacklogBytes = backlogBytes;
+    }
+}
