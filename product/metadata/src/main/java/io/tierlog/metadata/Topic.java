@@ -17,12 +17,13 @@ public record Topic(UUID topicId, String name, TopicConfig config, List<Partitio
         return PartitionList.copyOf(partitions).listChangedIndexes(previousPartitions);
     }
 
-    /**
-     * Returns whether this is the offsets topic. Every replica keeps all of its records from the log start offset on, and
-     * neither retention nor write refusal applies to it.
-     */
+    public TopicPolicy getPolicy() {
+        return TopicPolicy.selectPolicy(name);
+    }
+
+    /** Returns {@link TopicPolicy#internal}. */
     public boolean isInternal() {
-        return name.equals(OFFSETS_TOPIC_NAME);
+        return getPolicy().internal();
     }
 
     /** Returns the replication factor of the first partition, which new partitions get too. */

@@ -142,7 +142,8 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         isrPressure = diskPressure;
         // Writes raise the backlog even while the high watermark stands still.
         onLogChanged();
-        if (diskPressure < DiskMonitor.THROTTLE_PRESSURE || getTopic().isInternal()) {
+        if (diskPressure < DiskMonitor.THROTTLE_PRESSURE
+                || !getTopic().getPolicy().throttlesWrites()) {
             throttle.recordUnthrottledWrite(sizeBytes);
             return 0;
         }

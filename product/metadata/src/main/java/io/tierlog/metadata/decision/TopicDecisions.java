@@ -69,7 +69,7 @@ final class TopicDecisions {
 
     void createPartitions(CreatePartitions request) {
         Topic topic = entry.requireTopic(request.topicId());
-        if (topic.isInternal()) {
+        if (topic.getPolicy().internal()) {
             throw new RequestException(
                     Errors.INVALID_TOPIC_EXCEPTION,
                     "The partition count of %s cannot change, since it maps groups to coordinators"
@@ -109,7 +109,7 @@ final class TopicDecisions {
 
     void deleteTopic(UUID topicId) {
         Topic topic = entry.requireTopic(topicId);
-        if (topic.isInternal()) {
+        if (topic.getPolicy().internal()) {
             throw new RequestException(
                     Errors.INVALID_TOPIC_EXCEPTION,
                     "Cannot delete %s, which holds the committed offsets of all groups".formatted(topic.name()));

@@ -136,7 +136,7 @@ public final class AlterConfigsHandler {
             return CompletableFuture.completedFuture(new ControllerRequest.Done());
         }
         Topic topic = ImageQueries.requireTopic(image, resource.name());
-        if (topic.isInternal()) {
+        if (topic.getPolicy().internal()) {
             requireInternalTopicSettings(topic, changes, replaceAll);
         }
         Duplicates<String> duplicateNames = new Duplicates<>(changes.stream().map(Change::name));

@@ -7,6 +7,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicPolicy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -71,7 +72,7 @@ public final class ImageQueries {
 
     /** Refuses {@code operation}, a phrase such as "delete", on the topic that only brokers change. */
     public static void requireUserTopic(String topicName, String operation) {
-        if (topicName.equals(Topic.OFFSETS_TOPIC_NAME)) {
+        if (TopicPolicy.selectPolicy(topicName).internal()) {
             throw new RequestException(
                     Errors.INVALID_TOPIC_EXCEPTION,
                     "Clients cannot %s the internal topic %s".formatted(operation, topicName));

@@ -72,7 +72,7 @@ public final class DescribeTopicPartitionsHandler implements ApiHandler<Describe
                 continue;
             }
             result.setTopicId(ImageQueries.convertToKafkaId(topic.topicId()))
-                    .setIsInternal(topic.isInternal())
+                    .setIsInternal(topic.getPolicy().internal())
                     .setTopicAuthorizedOperations(AuthorizedOperations.describeTopic(permissions, name));
             for (int index = startIndex; index < topic.partitions().size(); index++, remainingCount--) {
                 if (remainingCount == 0) {

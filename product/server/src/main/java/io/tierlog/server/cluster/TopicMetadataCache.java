@@ -87,7 +87,7 @@ final class TopicMetadataCache {
         MetadataResponseTopic result = new MetadataResponseTopic()
                 .setName(topic.name())
                 .setTopicId(ImageQueries.convertToKafkaId(topic.topicId()))
-                .setIsInternal(topic.isInternal())
+                .setIsInternal(topic.getPolicy().internal())
                 .setTopicAuthorizedOperations(encoding.authorizedOperations());
         for (Partition partition : topic.partitions()) {
             PartitionState state = partition.state();

@@ -41,7 +41,7 @@ final class ClusterDescriptions {
         return new ClusterDescription.TopicEntry(
                 topic.name(),
                 topic.topicId(),
-                topic.isInternal(),
+                topic.getPolicy().internal(),
                 IntStream.range(0, topic.partitions().size())
                         .mapToObj(index ->
                                 describePartition(index, topic.partitions().get(index)))

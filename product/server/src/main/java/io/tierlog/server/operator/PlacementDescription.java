@@ -87,7 +87,7 @@ public record PlacementDescription(List<BrokerPlacement> brokers, List<Partition
         return new PartitionPlacement(
                 topic.name(),
                 partitionId,
-                topic.isInternal(),
+                topic.getPolicy().internal(),
                 state.replicas().stream()
                         .filter(id -> !state.addingReplicas().contains(id))
                         .toList(),

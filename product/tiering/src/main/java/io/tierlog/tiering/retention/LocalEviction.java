@@ -50,7 +50,7 @@ public final class LocalEviction {
         evictExpiredSegments();
         discardStaleEntries();
         matchSegments();
-        if (replica.getTopic().isInternal()) {
+        if (replica.getTopic().getPolicy().keepsLocalCopy()) {
             return Long.MAX_VALUE;
         }
         TopicConfig config = replica.getTopic().config();
@@ -79,7 +79,7 @@ public final class LocalEviction {
 
     /** Returns the commit time of the oldest segment that may be evicted early, or {@link Long#MAX_VALUE}. */
     public long getOldestCommitTimeMs() {
-        return matchedEntries.isEmpty() || replica.getTopic().isInternal()
+        return matchedEntries.isEmpty() || replica.getTopic().getPolicy().keepsLocalCopy()
                 ? Long.MAX_VALUE
                 : matchedEntries.getFirst().commitTimeMs();
     }

@@ -36,7 +36,7 @@ public final class RemoteRetention {
 
     /** Requests what is due, and returns the cluster time of the next expiry or {@link Long#MAX_VALUE}. */
     public long evaluateState(long backlogBytes) {
-        if (requestPending || replica.getTopic().isInternal()) {
+        if (requestPending || !replica.getTopic().getPolicy().appliesRetention()) {
             return Long.MAX_VALUE;
         }
         RetentionScan scan =

@@ -42,7 +42,7 @@ public record RetentionPreview(PartitionId partitionId, OffsetRange offsets, lon
         }
         RetentionScan scan =
                 new RetentionScan(replica, config, backlogBytes.getAsLong(), page -> loadedPages.get(page.pageId()));
-        if (!replica.getTopic().isInternal()) {
+        if (replica.getTopic().getPolicy().appliesRetention()) {
             scan.scanChain();
         }
         long startOffset = replica.getRemoteLog().logStartOffset();
