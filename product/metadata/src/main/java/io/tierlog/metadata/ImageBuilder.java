@@ -17,6 +17,7 @@ final class ImageBuilder {
     private final MetadataPosition position;
     private final int generation;
     private UUID clusterId;
+    private int featureLevel;
     private long clusterTimeMs;
     private TreePMap<Integer, BrokerRegistration> brokers;
     private TreePMap<UUID, Topic> topics;
@@ -30,6 +31,7 @@ final class ImageBuilder {
         this.position = position;
         generation = image.generation();
         clusterId = image.clusterId();
+        featureLevel = image.featureLevel();
         clusterTimeMs = image.clusterTimeMs();
         brokers = image.brokers();
         topics = image.topics();
@@ -43,6 +45,7 @@ final class ImageBuilder {
     MetadataImage buildImage() {
         return new MetadataImage(
                 clusterId,
+                featureLevel,
                 generation,
                 position,
                 clusterTimeMs,
@@ -61,6 +64,7 @@ final class ImageBuilder {
                 clusterId = formatted.clusterId();
                 clusterTimeMs = formatted.clusterTimeMs();
             }
+            case MetadataRecord.FeatureLevelRaised(int level) -> featureLevel = level;
             case MetadataRecord.ClusterTimeAdvanced advanced ->
                 clusterTimeMs = Math.max(clusterTimeMs, advanced.clusterTimeMs());
             case MetadataRecord.ProducerIdsAllocated allocated -> nextProducerId = allocated.nextProducerId();

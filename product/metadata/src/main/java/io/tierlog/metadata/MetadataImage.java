@@ -2,6 +2,7 @@ package io.tierlog.metadata;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.access.AccessControl;
 import java.util.List;
 import java.util.UUID;
@@ -13,12 +14,14 @@ import org.pcollections.TreePMap;
  * The immutable state that the metadata log builds up to {@code position}. Any thread may read it. An unchanged map,
  * topic or partition keeps its object identity from one image to the next, so readers find changes by comparing references.
  *
+ * @param featureLevel the version of the formats that nodes may write; see {@link FeatureLevels}
  * @param generation increases with each restore from the bucket
  * @param clusterTimeMs the time by which retention measures age; it never decreases
  * @param unpublishedGaps the partitions that stay read-only until a snapshot with their newest gap is in the bucket
  */
 public record MetadataImage(
         UUID clusterId,
+        int featureLevel,
         int generation,
         MetadataPosition position,
         long clusterTimeMs,
@@ -33,6 +36,7 @@ public record MetadataImage(
     /** The state before the first entry. */
     public static final MetadataImage EMPTY = new MetadataImage(
             new UUID(0, 0),
+            FeatureLevels.FIRST_LEVEL,
             0,
             MetadataPosition.NONE,
             0,

@@ -2,6 +2,7 @@ package io.tierlog.metadata;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.QuotaEntity;
 import io.tierlog.metadata.access.ScramCredential;
@@ -14,6 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** One change of the {@link MetadataImage}. An entry of the metadata log is a list of records that apply atomically. */
 public sealed interface MetadataRecord {
     record ClusterFormatted(UUID clusterId, long clusterTimeMs) implements MetadataRecord {}
+
+    /** Allows the formats of {@code featureLevel}. A release that does not support that level cannot decode the record. */
+    record FeatureLevelRaised(int featureLevel) implements MetadataRecord {
+        public FeatureLevelRaised {
+            FeatureLevels.requireReadable(featureLevel);
+        }
+    }
 
     record ClusterTimeAdvanced(long clusterTimeMs) implements MetadataRecord {}
 

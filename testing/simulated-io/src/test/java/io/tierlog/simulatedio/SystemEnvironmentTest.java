@@ -3,6 +3,7 @@ package io.tierlog.simulatedio;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
@@ -57,7 +58,7 @@ class SystemEnvironmentTest extends EnvironmentContract {
         try (Socket socket = openSocket(startEchoServer(startNode()))) {
             byte[] stream = ByteBuffer.allocate(28)
                     .putInt(MAGIC)
-                    .putInt(1)
+                    .putInt(FeatureLevels.SUPPORTED.encode())
                     .putInt(1)
                     .putInt(8)
                     .putLong(-77)
@@ -75,10 +76,11 @@ class SystemEnvironmentTest extends EnvironmentContract {
     @ParameterizedTest
     @CsvSource({
         "1, 1, 1,",
-        "0x544C4E50, 2, 1,",
-        "0x544C4E50, 1, -1,",
-        "0x544C4E50, 1, 1, -1",
-        "0x544C4E50, 1, 1, 0x8000001"
+        "0x544C4E50, 1, 1,",
+        "0x544C4E50, 0x30004, 1,",
+        "0x544C4E50, 0x20002, -1,",
+        "0x544C4E50, 0x20002, 1, -1",
+        "0x544C4E50, 0x20002, 1, 0x8000001"
     })
     void closesConnectionOnInvalidHandshakeOrLength(int magic, int version, int serviceIndex, Integer length)
             throws IOException {

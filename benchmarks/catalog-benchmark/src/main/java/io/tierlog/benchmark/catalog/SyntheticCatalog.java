@@ -87,6 +87,7 @@ final class SyntheticCatalog {
                 .toList();
         return new MetadataImage(
                 clusterId,
+                image.featureLevel(),
                 image.generation(),
                 MetadataPosition.NONE,
                 startTimeMs,

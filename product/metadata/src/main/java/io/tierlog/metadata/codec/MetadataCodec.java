@@ -4,9 +4,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
-import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
@@ -18,19 +15,18 @@ import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serializes metadata as Smile (binary JSON) in a versioned, checksummed {@link BlobFormat} envelope. The names of record
- * classes, of their components and of enum constants are part of the format. Only the listed subtypes can be decoded.
+ * Serializes metadata as Smile (binary JSON) in a versioned, checksummed {@link BlobFormat} envelope. {@link StoredNames}
+ * has the rules by which records may change. Only the listed subtypes can be decoded.
  * Every decoder throws {@link IllegalArgumentException} for damaged input or a newer version. Thread-safe.
  */
 public final class MetadataCodec {
-    private static final BlobFormat FORMAT = new BlobFormat("Metadata", 0x544C4D44, 1);
+    private static final BlobFormat FORMAT = new BlobFormat("Metadata", 0x544C4D44, 2);
     private static final ObjectMapper MAPPER = createMapper();
 
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
@@ -121,33 +117,20 @@ public final class MetadataCodec {
         SmileMapper.Builder builder = SmileMapper.builder()
                 .enable(SmileGenerator.Feature.CHECK_SHARED_STRING_VALUES)
                 .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
-                // Only record components are stored, not the values that get and is methods derive from them.
-                .annotationIntrospector(new ComponentIntrospector())
+                .annotationIntrospector(new StoredNames())
                 .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+                // A field that must not be ignored is written only at a feature level that every node supports.
+                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .enable(
-                        DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
                         DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
                         DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
         for (Class<?> sealedType :
                 List.of(MetadataRecord.class, ControllerRequest.class, PendingDeletion.Target.class)) {
             builder.addMixIn(sealedType, NamedSubtypes.class);
             for (Class<?> subtype : sealedType.getPermittedSubclasses()) {
-                builder.registerSubtypes(new NamedType(subtype, subtype.getSimpleName()));
+                builder.registerSubtypes(new NamedType(subtype, StoredNames.getTypeName(subtype)));
             }
         }
         return builder.build();
-    }
-
-    private static final class ComponentIntrospector extends JacksonAnnotationIntrospector {
-        private static final long serialVersionUID = 1;
-
-        @Override
-        public boolean hasIgnoreMarker(AnnotatedMember member) {
-            Class<?> type = member.getDeclaringClass();
-            return member instanceof AnnotatedMethod
-                    && type.isRecord()
-                    && Arrays.stream(type.getRecordComponents())
-                            .noneMatch(component -> component.getName().equals(member.getName()));
-        }
     }
 }

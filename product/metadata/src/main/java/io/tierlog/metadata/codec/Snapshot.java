@@ -1,6 +1,8 @@
 package io.tierlog.metadata.codec;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.AddedField;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DeletionQueue;
 import io.tierlog.metadata.MetadataImage;
@@ -22,6 +24,7 @@ import org.pcollections.TreePSet;
 /** The stored form of a {@link MetadataImage}: plain lists, without the indexes that are derived from them. */
 record Snapshot(
         UUID clusterId,
+        @AddedField int featureLevel,
         int generation,
         MetadataPosition position,
         long clusterTimeMs,
@@ -43,6 +46,7 @@ record Snapshot(
         AccessControl access = image.accessControl();
         return new Snapshot(
                 image.clusterId(),
+                image.featureLevel(),
                 image.generation(),
                 image.position(),
                 image.clusterTimeMs(),
@@ -59,6 +63,7 @@ record Snapshot(
     }
 
     MetadataImage toImage() {
+        FeatureLevels.requireReadable(featureLevel);
         DeletionQueue queue = new DeletionQueue(deletionEnabled, nextDeletionId, TreePMap.empty(), TreePSet.empty());
         for (PendingDeletion deletion : deletions) {
             queue = queue.addDeletion(deletion);
@@ -72,6 +77,7 @@ record Snapshot(
         }
         return new MetadataImage(
                 clusterId,
+                Math.max(featureLevel, FeatureLevels.FIRST_LEVEL),
                 generation,
                 position,
                 clusterTimeMs,

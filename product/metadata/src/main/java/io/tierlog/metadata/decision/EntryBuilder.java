@@ -1,6 +1,7 @@
 package io.tierlog.metadata.decision;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
@@ -65,6 +66,10 @@ public final class EntryBuilder {
     public void formatCluster(UUID clusterId, long clusterTimeMs) {
         if (!getImage().isFormatted()) {
             entry.addRecord(new MetadataRecord.ClusterFormatted(clusterId, clusterTimeMs));
+        }
+        // The node handshake admits only peers that support minLevel, so no further agreement is needed for it.
+        if (getImage().featureLevel() < FeatureLevels.SUPPORTED.minLevel()) {
+            entry.addRecord(new MetadataRecord.FeatureLevelRaised(FeatureLevels.SUPPORTED.minLevel()));
         }
     }
 

@@ -46,6 +46,7 @@ public final class Restoration {
         }
         MetadataImage image = new MetadataImage(
                 snapshot.clusterId(),
+                snapshot.featureLevel(),
                 generation,
                 MetadataPosition.NONE,
                 snapshot.clusterTimeMs(),

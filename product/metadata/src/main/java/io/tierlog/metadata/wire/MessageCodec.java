@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.metadata.codec.MetadataCodec;
+import io.tierlog.metadata.codec.StoredNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +19,7 @@ import java.util.Map;
  * name, and the record in the format of {@link MetadataCodec}. Thread-safe.
  */
 public final class MessageCodec<T> {
-    private static final int PROTOCOL_VERSION = 1;
+    private static final int PROTOCOL_VERSION = FeatureLevels.SUPPORTED.minLevel();
     private static final int HEADER_BYTES = 2;
 
     private final Class<T> messageType;
@@ -26,12 +28,12 @@ public final class MessageCodec<T> {
     public MessageCodec(Class<T> messageType) {
         this.messageType = messageType;
         for (Class<?> type : messageType.getPermittedSubclasses()) {
-            typesByName.put(type.getSimpleName(), type.asSubclass(messageType));
+            typesByName.put(StoredNames.getTypeName(type), type.asSubclass(messageType));
         }
     }
 
     public byte[] encodeMessage(T message) {
-        byte[] name = message.getClass().getSimpleName().getBytes(StandardCharsets.US_ASCII);
+        byte[] name = StoredNames.getTypeName(message.getClass()).getBytes(StandardCharsets.US_ASCII);
         byte[] value = MetadataCodec.encodeValue(message);
         return ByteBuffer.allocate(HEADER_BYTES + name.length + value.length)
                 .put((byte) PROTOCOL_VERSION)
@@ -52,11 +54,11 @@ public final class MessageCodec<T> {
             throw new CorruptDataException("%s has only %d bytes".formatted(description, frame.readableBytes()));
         }
         int version = frame.readUnsignedByte();
-        if (version > PROTOCOL_VERSION) {
-            throw new NewerVersionException(description, version, PROTOCOL_VERSION);
+        if (version > FeatureLevels.SUPPORTED.maxLevel()) {
+            throw new NewerVersionException(description, version, FeatureLevels.SUPPORTED.maxLevel());
         }
-        if (version == 0) {
-            throw new CorruptDataException(description + " has the invalid version=0");
+        if (version < PROTOCOL_VERSION) {
+            throw new CorruptDataException(description + " has the unsupported version=" + version);
         }
         int nameLength = frame.readUnsignedByte();
         Class<? extends T> type = nameLength > frame.readableBytes()

@@ -1,13 +1,17 @@
 package io.tierlog.metadata.codec;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.wire.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -26,10 +30,27 @@ class MetadataCodecTest {
 
     @Test
     void refusesANewerVersion() {
-        byte[] newer = new BlobFormat("Metadata", ByteBuffer.wrap(entry).getInt(), 2).encode(new byte[0]);
+        byte[] newer = new BlobFormat("Metadata", ByteBuffer.wrap(entry).getInt(), 3).encode(new byte[0]);
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> MetadataCodec.decodeEntry(newer))
                 .withCauseInstanceOf(NewerVersionException.class);
+    }
+
+    @Test
+    void keepsTheFeatureLevelInASnapshot() {
+        MetadataImage image = MetadataImage.EMPTY.applyEntry(
+                MetadataPosition.NONE, List.of(new MetadataRecord.FeatureLevelRaised(2)));
+        assertThat(MetadataCodec.decodeSnapshot(MetadataCodec.encodeSnapshot(image))
+                        .featureLevel())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void refusesAFeatureLevelOfALaterRelease() {
+        byte[] record = MetadataCodec.encodeValue(Map.of("FeatureLevelRaised", Map.of("featureLevel", 3)));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> MetadataCodec.decodeValue(record, MetadataRecord.class))
+                .withMessageContainingAll("featureLevel=3", "upgrade Tierlog");
     }
 
     @Test

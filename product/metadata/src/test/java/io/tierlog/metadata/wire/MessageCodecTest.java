@@ -37,10 +37,10 @@ class MessageCodecTest {
 
     @Test
     void namesNewerVersion() {
-        frame[0] = 2;
+        frame[0] = 3;
         assertThatThrownBy(() -> BrokerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(frame)))
                 .isInstanceOf(NewerVersionException.class)
-                .hasMessageContaining("version=2");
+                .hasMessageContaining("version=3");
     }
 
     private static void assertRefusal(byte[] bytes) {

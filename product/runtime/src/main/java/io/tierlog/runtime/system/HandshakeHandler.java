@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tierlog.common.config.ClusterSecret;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.Network;
 import io.tierlog.runtime.security.NodeSecurity;
 import java.util.List;
@@ -13,12 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the handshake of an accepted channel (magic, protocol version and service index, each a 32-bit big-endian
+ * Reads the handshake of an accepted channel (magic, supported feature levels and service index, each a 32-bit big-endian
  * integer), and then moves the channel to the event loop of that service, where the peer authenticates.
  */
 final class HandshakeHandler extends ChannelInboundHandlerAdapter {
-
-    static final int PROTOCOL_VERSION = 1;
 
     private static final Logger LOG = LoggerFactory.getLogger(HandshakeHandler.class);
     private static final int HANDSHAKE_BYTES = 3 * Integer.BYTES;
@@ -46,7 +45,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         return allocator
                 .ioBuffer(HANDSHAKE_BYTES)
                 .writeInt(mode.magic)
-                .writeInt(PROTOCOL_VERSION)
+                .writeInt(FeatureLevels.SUPPORTED.encode())
                 .writeInt(serviceIndex);
     }
 
@@ -66,16 +65,16 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         receiveAllocator.setTarget(null);
         channel.config().setAutoRead(false);
         int magic = handshake.readInt();
-        int version = handshake.readInt();
+        FeatureLevels peerLevels = FeatureLevels.decode(handshake.readInt());
         int serviceIndex = handshake.readInt();
         PeerMode mode = PeerMode.selectMode(security);
         if (magic != mode.magic) {
             refuseChannel(channel, mode.describeMismatch(magic));
-        } else if (version != PROTOCOL_VERSION) {
+        } else if (!peerLevels.overlaps(FeatureLevels.SUPPORTED)) {
             refuseChannel(
                     channel,
-                    "protocolVersion=%d, but this release supports only version %d"
-                            .formatted(version, PROTOCOL_VERSION));
+                    "the peer supports the feature levels %s, but this release supports %s; see docs/upgrading.md"
+                            .formatted(peerLevels, FeatureLevels.SUPPORTED));
         } else if (serviceIndex < 0 || serviceIndex >= services.size()) {
             refuseChannel(channel, "serviceIndex=%d, but serviceCount=%d".formatted(serviceIndex, services.size()));
         } else {

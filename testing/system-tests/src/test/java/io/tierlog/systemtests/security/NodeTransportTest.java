@@ -9,6 +9,7 @@ import io.tierlog.benchmark.compare.TestAuthority;
 import io.tierlog.cli.cluster.PortRange;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.SecurityConfig;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
@@ -101,7 +102,7 @@ class NodeTransportTest {
             byte[] body = encrypted ? tlsHello.clone() : new byte[100];
             byte[] input = ByteBuffer.allocate(12 + body.length)
                     .putInt(encrypted ? 0x544C4E53 : 0x544C4E41)
-                    .putInt(1)
+                    .putInt(FeatureLevels.SUPPORTED.encode())
                     .putInt(0)
                     .put(body)
                     .array();

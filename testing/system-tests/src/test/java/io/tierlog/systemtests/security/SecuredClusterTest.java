@@ -13,6 +13,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.config.SecurityConfig;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.runtime.security.ClientSettings;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
@@ -394,7 +395,7 @@ class SecuredClusterTest {
     void answersNoUnauthenticatedPeerOnAnyPort() throws Exception {
         byte[] handshakeAndFrame = ByteBuffer.allocate(100)
                 .putInt(0x544C4E50)
-                .putInt(1)
+                .putInt(FeatureLevels.SUPPORTED.encode())
                 .putInt(0)
                 .putInt(84)
                 .array();
