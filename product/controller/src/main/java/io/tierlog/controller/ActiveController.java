@@ -3,8 +3,11 @@ package io.tierlog.controller;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Worker;
 import io.tierlog.controller.ProposalQueue.Priority;
 import io.tierlog.controller.bucket.BucketJobs;
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.codec.MetadataCodec;
@@ -35,6 +38,9 @@ final class ActiveController implements BucketJobs.Host {
 
     /** The controller that this leadership belongs to. */
     interface Owner {
+        /** Returns the latest committed state. */
+        ControllerState getState();
+
         /** Reports that the first entry has committed, so that sessions can be opened. */
         void onActivated();
 
@@ -45,7 +51,10 @@ final class ActiveController implements BucketJobs.Host {
         void haltController(String reason);
     }
 
-    private final ControllerContext context;
+    private final NodeEnvironment environment;
+    private final RunningClock runningClock;
+    private final ClusterClock clusterClock;
+    private final BucketJobs.Factory bucketJobsFactory;
     private final Owner owner;
     private final long term;
     private final ScopedLoop loop;
@@ -55,44 +64,51 @@ final class ActiveController implements BucketJobs.Host {
     private final PeriodicDecisions periodicDecisions;
     private @Nullable BucketJobs bucketJobs;
 
-    ActiveController(ControllerContext context, EventLoop controllerLoop, Owner owner, long term) {
-        this.context = context;
+    ActiveController(
+            NodeEnvironment environment,
+            ControllerConfig config,
+            ConsensusLog log,
+            Worker worker,
+            RunningClock runningClock,
+            ClusterClock clusterClock,
+            DeltaHistory history,
+            BucketJobs.Factory bucketJobsFactory,
+            EventLoop controllerLoop,
+            Owner owner,
+            long term) {
+        this.environment = environment;
+        this.runningClock = runningClock;
+        this.clusterClock = clusterClock;
+        this.bucketJobsFactory = bucketJobsFactory;
         this.owner = owner;
         this.term = term;
         this.loop = new ScopedLoop(controllerLoop);
-        this.detector = new FailureDetector(context);
+        this.detector = new FailureDetector(config, runningClock, this::getImage);
         this.proposals = new ProposalQueue(
-                context,
+                log,
+                owner::getState,
+                config.maxProposalsPerEntry(),
                 loop,
                 term,
                 new DecisionInputs(
-                        context.environment().random(),
+                        environment.random(),
                         detector::hasRecentHeartbeat,
                         new LogReports(),
-                        context.clusterClock()::getMaxTimeMs),
+                        clusterClock::getMaxTimeMs),
                 owner::restartLeadership);
-        this.synchronizer = new SessionSynchronizer(context, loop);
-        this.periodicDecisions = new PeriodicDecisions(context, loop, proposals, detector);
+        this.synchronizer = new SessionSynchronizer(
+                history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);
+        this.periodicDecisions = new PeriodicDecisions(config, runningClock, clusterClock, loop, proposals, detector);
     }
 
     void start() {
-        proposals.submitDecision(
-                Priority.FAILOVER,
-                entry -> entry.formatCluster(context.environment().generateId(), 0),
-                () -> {
-                    detector.startInitialTimeout();
-                    periodicDecisions.start();
-                    bucketJobs = new BucketJobs(
-                            context.environment(),
-                            context.config().bucket(),
-                            loop,
-                            context.worker(),
-                            context.store(),
-                            context.bucketMetrics(),
-                            this);
-                    bucketJobs.start();
-                    owner.onActivated();
-                });
+        proposals.submitDecision(Priority.FAILOVER, this::formatCluster, () -> {
+            detector.startInitialTimeout();
+            periodicDecisions.start();
+            bucketJobs = bucketJobsFactory.createJobs(loop, this);
+            bucketJobs.start();
+            owner.onActivated();
+        });
     }
 
     void stop() {
@@ -108,10 +124,14 @@ final class ActiveController implements BucketJobs.Host {
                         getImage().clusterId(), getImage().generation(), term);
     }
 
+    boolean hasProposed(LogEntry entry) {
+        return entry.leadershipId() == proposals.getLeadershipId();
+    }
+
     void handleTick() {
         if (bucketJobs != null) {
             detector.removeObsoleteSessions(getImage());
-            periodicDecisions.checkBrokers();
+            periodicDecisions.checkBrokers(getImage());
         }
     }
 
@@ -130,9 +150,8 @@ final class ActiveController implements BucketJobs.Host {
     /** Opens a session on {@code connection}; the session is closed at once if it cannot be served. */
     BrokerSession openSession(Connection connection, BrokerMessage.Hello hello) {
         BrokerSession session = new BrokerSession(connection, hello);
-        session.recordMessage(context.runningClock().getRunningNanos());
-        session.recordWallClock(
-                hello.wallClockMs(), context.environment().clock().getMonotonicNanos());
+        session.recordMessage(runningClock.getRunningNanos());
+        session.recordWallClock(hello.wallClockMs(), environment.clock().getMonotonicNanos());
         AppliedPosition applied = hello.highestApplied();
         if (bucketJobs == null
                 || (applied != null && !applied.clusterId().equals(getImage().clusterId()))
@@ -150,23 +169,22 @@ final class ActiveController implements BucketJobs.Host {
                                     getImage().generation(),
                                     getImage().position().index())));
         } else {
-            periodicDecisions.handleNewSession();
-            synchronizer.synchronizeSession(session);
+
+            synchronizer.synchronizeSession(session, owner.getState());
         }
         return session;
     }
 
     void handleMessage(BrokerSession session, BrokerMessage message) {
-        session.recordMessage(context.runningClock().getRunningNanos());
+        session.recordMessage(runningClock.getRunningNanos());
         if (!session.isSubscribed()) {
             return;
         }
         switch (message) {
             case BrokerMessage.Heartbeat(long wallClockMs, boolean stopping) -> {
-                session.recordWallClock(
-                        wallClockMs, context.environment().clock().getMonotonicNanos());
+                session.recordWallClock(wallClockMs, environment.clock().getMonotonicNanos());
                 session.recordHeartbeat(stopping);
-                periodicDecisions.checkBrokers();
+                periodicDecisions.checkBrokers(getImage());
             }
             case BrokerMessage.Register register ->
                 proposeInSession(session, Priority.FAILOVER, entry -> decideRegistration(entry, session, register));
@@ -178,13 +196,13 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     void handleClosedConnection(BrokerSession session) {
-        session.close(!context.runningClock().hasStalledRecently());
+        session.close(!runningClock.hasStalledRecently());
         handleTick();
     }
 
     @Override
     public MetadataImage getImage() {
-        return context.getImage();
+        return owner.getState().image();
     }
 
     @Override
@@ -202,10 +220,19 @@ final class ActiveController implements BucketJobs.Host {
         owner.haltController(reason);
     }
 
+    /** The wall clock gives a new cluster's time its origin, for display. Ages are differences, so a wrong one is harmless. */
+    private void formatCluster(EntryBuilder entry) {
+        if (!entry.getImage().isFormatted()) {
+            long originMs = Math.max(0, environment.clock().getWallClockMillis());
+            entry.formatCluster(environment.generateId(), originMs);
+            clusterClock.resetTime(originMs);
+        }
+    }
+
     private boolean lacksEntry(AppliedPosition applied) {
         int generation = getImage().generation();
         return applied.generation() > generation
-                || (applied.generation() == generation && !context.getState().containsEntry(applied));
+                || (applied.generation() == generation && !owner.getState().containsEntry(applied));
     }
 
     private void proposeInSession(BrokerSession session, Priority priority, ProposalQueue.Proposal proposal) {

@@ -8,7 +8,7 @@ import io.tierlog.metadata.wire.ControllerMessage;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One broker's connection to the active controller, and what it tells about the broker. Owned by the controller's loop. */
+/** One broker's connection to the active controller, and the broker's state according to its messages. Owned by the controller's loop. */
 final class BrokerSession {
     private final Connection connection;
     private final BrokerMessage.Hello hello;
@@ -63,7 +63,7 @@ final class BrokerSession {
         stopping = isStopping;
     }
 
-    /** Returns the status that the broker asks for, or null before its first heartbeat. */
+    /** Returns the status that the last heartbeat requests, or null before its first heartbeat. */
     BrokerRegistration.@Nullable Status getRequestedStatus() {
         if (!heartbeatReceived) {
             return null;

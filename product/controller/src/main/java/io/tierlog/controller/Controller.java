@@ -9,7 +9,10 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
+import io.tierlog.controller.bucket.BucketJobs;
 import io.tierlog.controller.bucket.BucketMetrics;
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
@@ -37,7 +40,14 @@ public final class Controller {
     private static final long CONNECTION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
     private static final Duration LEADERSHIP_RESTART_DELAY = Duration.ofMillis(20);
 
-    private final ControllerContext context;
+    private final NodeEnvironment environment;
+    private final ControllerConfig config;
+    private final ConsensusLog log;
+    private final Worker snapshotWorker;
+    private final RunningClock runningClock;
+    private final ClusterClock clusterClock;
+    private final DeltaHistory history;
+    private final BucketJobs.Factory bucketJobsFactory;
     private final EventLoop loop;
     private final Events events = new Events();
     private final Set<BrokerConnection> connections = new LinkedHashSet<>();
@@ -50,17 +60,16 @@ public final class Controller {
 
     public Controller(NodeEnvironment environment, ControllerConfig config, ConsensusLog log, ObjectStore store) {
         this.loop = environment.threads().createEventLoop("controller");
-        this.context = new ControllerContext(
-                environment,
-                config,
-                log,
-                store,
-                environment.threads().createWorker("controller-snapshot", 2, Threads.Priority.BACKGROUND),
-                new RunningClock(environment.clock()),
-                new ClusterClock(environment.clock(), config.clusterTimeInterval()),
-                new DeltaHistory(config.deltaHistoryBytes()),
-                BucketMetrics.register(environment.metrics()),
-                () -> state);
+        this.environment = environment;
+        this.config = config;
+        this.log = log;
+        this.snapshotWorker = environment.threads().createWorker("controller-snapshot", 2, Threads.Priority.BACKGROUND);
+        this.runningClock = new RunningClock(environment.clock());
+        this.clusterClock = new ClusterClock(environment.clock());
+        this.history = new DeltaHistory(config.deltaHistoryBytes());
+        BucketMetrics bucketMetrics = BucketMetrics.register(environment.metrics());
+        this.bucketJobsFactory = (scopedLoop, host) ->
+                new BucketJobs(environment, config.bucket(), scopedLoop, snapshotWorker, store, bucketMetrics, host);
         Metrics metrics = environment.metrics();
         metrics.registerGauge("controller_active", "1 on the active controller", () -> announced ? 1 : 0);
         metrics.registerGauge(
@@ -80,11 +89,11 @@ public final class Controller {
 
     /** Listens for brokers and starts the consensus log. Called once, during start-up. */
     public void start() throws IOException {
-        context.environment()
+        environment
                 .network()
-                .listen(context.config().listenAddress(), List.of(new Network.Service(loop, this::acceptConnection)));
+                .listen(config.listenAddress(), List.of(new Network.Service(loop, this::acceptConnection)));
         loop.execute(this::handleTick);
-        context.log().start(new MetadataStateMachine(loop, events));
+        log.start(new MetadataStateMachine(loop, events));
     }
 
     /** Returns the latest committed image that this controller has applied. Thread-safe. */
@@ -104,8 +113,8 @@ public final class Controller {
 
     private void handleTick() {
         loop.schedule(RunningClock.TICK_INTERVAL, this::handleTick);
-        context.runningClock().recordTick();
-        long nowNanos = context.runningClock().getRunningNanos();
+        runningClock.recordTick();
+        long nowNanos = runningClock.getRunningNanos();
         if (nowNanos - lastStatusNanos >= STATUS_INTERVAL_NANOS) {
             lastStatusNanos = nowNanos;
             List.copyOf(connections).stream()
@@ -120,7 +129,18 @@ public final class Controller {
 
     private void startLeadership() {
         if (activeController == null && leaderTerm != ConsensusLog.NOT_LEADER && haltReason == null) {
-            activeController = new ActiveController(context, loop, events, leaderTerm);
+            activeController = new ActiveController(
+                    environment,
+                    config,
+                    log,
+                    snapshotWorker,
+                    runningClock,
+                    clusterClock,
+                    history,
+                    bucketJobsFactory,
+                    loop,
+                    events,
+                    leaderTerm);
             activeController.start();
         }
     }
@@ -156,17 +176,31 @@ public final class Controller {
     private final class Events implements MetadataStateMachine.Listener, ActiveController.Owner {
         @Override
         public void onStateChanged(ControllerState newState, ControllerMessage.@Nullable Delta delta) {
+            if (delta == null || setsTime(delta.entry(), newState)) {
+                clusterClock.resetTime(newState.image().clusterTimeMs());
+            }
             state = newState;
-            context.clusterClock().followTime(newState.image().clusterTimeMs());
             if (delta == null) {
-                context.history().resetHistory(newState.getIndex());
+                history.resetHistory(newState.getIndex());
                 restartLeadership("a snapshot replaced the state");
                 return;
             }
-            byte[] frame = context.history().appendDelta(delta);
+            byte[] frame = history.appendDelta(delta);
             if (activeController != null) {
                 activeController.handleDelta(delta.entry(), frame);
             }
+        }
+
+        /** Returns whether {@code entry} is a tick, or the first entry, of a leadership that uses another clock. */
+        private boolean setsTime(LogEntry entry, ControllerState newState) {
+            return (activeController == null || !activeController.hasProposed(entry))
+                    && (newState.image().clusterTimeMs() != state.image().clusterTimeMs()
+                            || !newState.leaderships().equals(state.leaderships()));
+        }
+
+        @Override
+        public ControllerState getState() {
+            return state;
         }
 
         @Override
@@ -204,7 +238,7 @@ public final class Controller {
 
     private final class BrokerConnection implements ConnectionHandler {
         private final Connection connection;
-        private long lastFrameNanos = context.runningClock().getRunningNanos();
+        private long lastFrameNanos = runningClock.getRunningNanos();
         private @Nullable BrokerSession session;
 
         BrokerConnection(Connection connection) {
@@ -213,7 +247,7 @@ public final class Controller {
 
         @Override
         public void onFrame(ByteBuf frame) {
-            lastFrameNanos = context.runningClock().getRunningNanos();
+            lastFrameNanos = runningClock.getRunningNanos();
             BrokerMessage message;
             try {
                 message = BrokerMessage.CODEC.decodeFrame(frame);

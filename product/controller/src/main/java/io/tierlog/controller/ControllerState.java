@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param wallClockMs see {@link LogEntry#wallClockMs}
  */
 record ControllerState(MetadataImage image, List<Leadership> leaderships, long wallClockMs) {
-    /** The cluster time starts at the Unix epoch, and catches up with the clocks when the first broker connects. */
+
     static final ControllerState EMPTY = new ControllerState(MetadataImage.EMPTY, List.of(), 0);
 
     private static final int MAX_LEADERSHIP_COUNT = 4096;

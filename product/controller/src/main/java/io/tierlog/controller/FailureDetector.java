@@ -1,6 +1,5 @@
 package io.tierlog.controller;
 
-import io.tierlog.common.io.Clock;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
@@ -12,14 +11,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Knows each broker's latest session, and from it the status that the broker should have. Serves one leadership. */
+/** Holds each broker's latest session, and derives the broker's status from it. Serves one leadership. */
 final class FailureDetector {
     /** A change of status that is due. */
     record StatusChange(BrokerRegistration broker, Status status, String reason) {}
 
-    private final ControllerContext context;
+    private final RunningClock runningClock;
+    private final Supplier<MetadataImage> imageSupplier;
+    private final long unavailabilityTimeoutNanos;
     private final long timeoutNanos;
 
     /** The latest session of each broker process; a closed one stays while that process is registered. */
@@ -28,15 +30,17 @@ final class FailureDetector {
     /** A broker without a session counts as silent from this running time on. */
     private long initialRunningNanos;
 
-    FailureDetector(ControllerContext context) {
-        this.context = context;
-        this.timeoutNanos = context.config().brokerTimeout().toNanos();
+    FailureDetector(ControllerConfig config, RunningClock runningClock, Supplier<MetadataImage> imageSupplier) {
+        this.runningClock = runningClock;
+        this.imageSupplier = imageSupplier;
+        this.unavailabilityTimeoutNanos = config.unavailabilityTimeout().toNanos();
+        this.timeoutNanos = config.brokerTimeout().toNanos();
     }
 
     /** Starts the timeout of the brokers that have no session yet. Called when the leadership is announced. */
     void startInitialTimeout() {
         // The extra half timeout covers a connection attempt that was under way when a network partition ended.
-        initialRunningNanos = context.runningClock().getRunningNanos() + timeoutNanos / 2;
+        initialRunningNanos = runningClock.getRunningNanos() + timeoutNanos / 2;
     }
 
     /** Makes {@code session} the latest of its process, and returns false if a later one exists. */
@@ -58,11 +62,11 @@ final class FailureDetector {
 
     /** Removes the sessions that ended long ago and whose processes are not registered. */
     void removeObsoleteSessions(MetadataImage image) {
-        long limitNanos = context.config().unavailabilityTimeout().toNanos();
+
         sessionsByStartId.values().removeIf(session -> {
             BrokerRegistration broker = image.getBroker(session.getHello().brokerId());
             return session.isClosed()
-                    && getSilenceNanos(session) > limitNanos
+                    && getSilenceNanos(session) > unavailabilityTimeoutNanos
                     && (broker == null
                             || !broker.startId().equals(session.getHello().startId()));
         });
@@ -87,24 +91,19 @@ final class FailureDetector {
     }
 
     boolean isLongUnavailable(int brokerId) {
-        return getSilenceNanos(findSession(brokerId))
-                > context.config().unavailabilityTimeout().toNanos();
+        return getSilenceNanos(findSession(brokerId)) > unavailabilityTimeoutNanos;
     }
 
-    /** Returns this controller's wall clock, and the estimated one of each broker that is not silent. */
-    List<Long> estimateWallClocksMs() {
-        Clock clock = context.environment().clock();
+    /** Returns the estimated wall clock of each broker that has a live session, at the monotonic time {@code nowNanos}. */
+    Collection<Long> estimateWallClocksMs(long nowNanos) {
         // A restarted broker may have two sessions for a moment, and its clock must count once.
         Map<Integer, Long> brokerClocksMs = new TreeMap<>();
         for (BrokerSession session : sessionsByStartId.values()) {
             if (!session.isClosed() && getSilenceNanos(session) < timeoutNanos) {
-                brokerClocksMs.put(
-                        session.getHello().brokerId(), session.estimateWallClockMs(clock.getMonotonicNanos()));
+                brokerClocksMs.put(session.getHello().brokerId(), session.estimateWallClockMs(nowNanos));
             }
         }
-        List<Long> wallClocksMs = new ArrayList<>(brokerClocksMs.values());
-        wallClocksMs.add(clock.getWallClockMillis());
-        return wallClocksMs;
+        return brokerClocksMs.values();
     }
 
     private @Nullable StatusChange findStatusChange(BrokerRegistration broker) {
@@ -122,12 +121,12 @@ final class FailureDetector {
     }
 
     private @Nullable BrokerSession findSession(int brokerId) {
-        BrokerRegistration broker = context.getImage().getBroker(brokerId);
+        BrokerRegistration broker = imageSupplier.get().getBroker(brokerId);
         return broker == null ? null : sessionsByStartId.get(broker.startId());
     }
 
     private long getSilenceNanos(@Nullable BrokerSession session) {
-        return context.runningClock().getRunningNanos()
+        return runningClock.getRunningNanos()
                 - (session == null ? initialRunningNanos : session.getLastMessageRunningNanos());
     }
 }

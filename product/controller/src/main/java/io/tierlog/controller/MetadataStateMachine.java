@@ -1,6 +1,7 @@
 package io.tierlog.controller;
 
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.codec.MetadataCodec;

@@ -1,5 +1,6 @@
 package io.tierlog.controller;
 
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.decision.DecisionInputs;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,31 +40,36 @@ final class ProposalQueue {
     /** No further proposal joins an entry with this many records. */
     private static final int RECORD_COUNT_THRESHOLD = 2000;
 
-    private final ControllerContext context;
+    private final ConsensusLog log;
+    private final Supplier<ControllerState> stateSupplier;
+    private final int maxProposalsPerEntry;
     private final ScopedLoop loop;
     private final long term;
     private final long leadershipId;
     private final DecisionInputs inputs;
     private final Consumer<String> failureHandler;
     private final Map<Priority, ArrayDeque<Proposal>> queues = new EnumMap<>(Priority.class);
-    private long wallClockMs;
-    private boolean tieringHeld;
+
     private boolean busy;
 
     /** Creates a queue; {@code failureHandler} must end the leadership, since the outcome of an entry is then unknown. */
     ProposalQueue(
-            ControllerContext context,
+            ConsensusLog log,
+            Supplier<ControllerState> stateSupplier,
+            int maxProposalsPerEntry,
             ScopedLoop loop,
             long term,
             DecisionInputs inputs,
             Consumer<String> failureHandler) {
-        this.context = context;
+        this.log = log;
+        this.stateSupplier = stateSupplier;
+        this.maxProposalsPerEntry = maxProposalsPerEntry;
         this.loop = loop;
         this.term = term;
-        this.leadershipId = context.environment().random().nextLong();
+        this.leadershipId = inputs.random().nextLong();
         this.inputs = inputs;
         this.failureHandler = failureHandler;
-        this.wallClockMs = context.getState().wallClockMs();
+
         for (Priority priority : Priority.values()) {
             queues.put(priority, new ArrayDeque<>());
         }
@@ -81,19 +88,8 @@ final class ProposalQueue {
         });
     }
 
-    /** Keeps proposals of {@link Priority#TIERING} waiting, or releases them. */
-    void setTieringHeld(boolean held) {
-        tieringHeld = held;
-        scheduleEntry();
-    }
-
-    long getWallClockMs() {
-        return wallClockMs;
-    }
-
-    /** Sets {@link LogEntry#wallClockMs} for the entry that is being decided, and the following ones. */
-    void setWallClockMs(long newWallClockMs) {
-        wallClockMs = newWallClockMs;
+    long getLeadershipId() {
+        return leadershipId;
     }
 
     private void scheduleEntry() {
@@ -104,11 +100,11 @@ final class ProposalQueue {
     }
 
     private void appendNextEntry() {
-        ControllerState state = context.getState();
+        ControllerState state = stateSupplier.get();
         EntryBuilder builder = new EntryBuilder(state.image(), inputs);
         List<Runnable> commitActions = new ArrayList<>();
         int weight = 0;
-        while (commitActions.size() < context.config().maxProposalsPerEntry() && weight < RECORD_COUNT_THRESHOLD) {
+        while (commitActions.size() < maxProposalsPerEntry && weight < RECORD_COUNT_THRESHOLD) {
             Proposal proposal = pollProposal();
             if (proposal == null) {
                 break;
@@ -124,10 +120,10 @@ final class ProposalQueue {
             busy = false;
             return;
         }
-        LogEntry entry =
-                new LogEntry(term, leadershipId, state.getIndex(), wallClockMs, List.copyOf(builder.getRecords()));
+        LogEntry entry = new LogEntry(
+                term, leadershipId, state.getIndex(), state.wallClockMs(), List.copyOf(builder.getRecords()));
         loop.handleCompletion(
-                context.log().appendEntry(MetadataCodec.encodeEntry(entry)),
+                log.appendEntry(MetadataCodec.encodeEntry(entry)),
                 accepted -> {
                     if (accepted) {
                         commitActions.forEach(loop::runIfOpen);
@@ -140,9 +136,9 @@ final class ProposalQueue {
     }
 
     private @Nullable Proposal pollProposal() {
-        for (Map.Entry<Priority, ArrayDeque<Proposal>> queue : queues.entrySet()) {
-            if (!queue.getValue().isEmpty() && !(tieringHeld && queue.getKey() == Priority.TIERING)) {
-                return queue.getValue().poll();
+        for (ArrayDeque<Proposal> queue : queues.values()) {
+            if (!queue.isEmpty()) {
+                return queue.poll();
             }
         }
         return null;

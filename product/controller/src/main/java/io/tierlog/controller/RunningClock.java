@@ -4,8 +4,8 @@ import io.tierlog.common.io.Clock;
 import java.time.Duration;
 
 /**
- * Monotonic time without the periods in which this controller was paused or not scheduled, so that they do not count as the
- * silence of brokers. Owned by the controller's loop, which calls {@link #recordTick} every {@link #TICK_INTERVAL}.
+ * Monotonic time without the periods in which this controller was paused or not scheduled, so that they do not count toward
+ * broker timeouts. Owned by the controller's loop, which calls {@link #recordTick} every {@link #TICK_INTERVAL}.
  */
 final class RunningClock {
     static final Duration TICK_INTERVAL = Duration.ofMillis(50);

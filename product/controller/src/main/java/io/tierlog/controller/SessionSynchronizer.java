@@ -1,6 +1,7 @@
 package io.tierlog.controller;
 
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.ControllerMessage;
@@ -8,10 +9,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Brings new sessions up to the current image, by deltas or by a snapshot. Serves one leadership. */
 final class SessionSynchronizer {
-    private final ControllerContext context;
+    private final DeltaHistory history;
+    private final Worker worker;
+    private final int chunkBytes;
+    private final Consumer<Throwable> fatalErrorHandler;
     private final EventLoop loop;
 
     /** The sessions that wait for the snapshot that is being encoded. */
@@ -19,18 +24,26 @@ final class SessionSynchronizer {
 
     private final List<byte[]> framesAfterSnapshot = new ArrayList<>();
 
-    SessionSynchronizer(ControllerContext context, EventLoop loop) {
-        this.context = context;
+    SessionSynchronizer(
+            DeltaHistory history,
+            Worker worker,
+            int chunkBytes,
+            Consumer<Throwable> fatalErrorHandler,
+            EventLoop loop) {
+        this.history = history;
+        this.worker = worker;
+        this.chunkBytes = chunkBytes;
+        this.fatalErrorHandler = fatalErrorHandler;
         this.loop = loop;
     }
 
     /** Synchronizes a session whose {@code highestApplied}, if it is of this generation, is part of the state. */
-    void synchronizeSession(BrokerSession session) {
+    void synchronizeSession(BrokerSession session, ControllerState state) {
         AppliedPosition applied = session.getHello().highestApplied();
         Collection<byte[]> frames = session.getHello().hasImage()
                         && applied != null
-                        && applied.generation() == context.getImage().generation()
-                ? context.history().findFramesAfter(applied.position().index())
+                        && applied.generation() == state.image().generation()
+                ? history.findFramesAfter(applied.position().index())
                 : null;
         if (frames != null) {
             completeSession(session, frames);
@@ -38,11 +51,8 @@ final class SessionSynchronizer {
         }
         waitingSessions.add(session);
         if (waitingSessions.size() == 1) {
-            ControllerState state = context.getState();
-            loop.handleCompletion(
-                    context.worker().submit(() -> encodeChunks(state)),
-                    this::sendSnapshot,
-                    context.environment().fatalErrorHandler());
+
+            loop.handleCompletion(worker.submit(() -> encodeChunks(state)), this::sendSnapshot, fatalErrorHandler);
         }
     }
 
@@ -70,7 +80,7 @@ final class SessionSynchronizer {
 
     private List<byte[]> encodeChunks(ControllerState state) {
         byte[] snapshot = MetadataCodec.encodeSnapshot(state.image());
-        int chunkBytes = context.config().snapshotChunkBytes();
+
         List<byte[]> frames = new ArrayList<>();
         for (int start = 0; start < snapshot.length; start += chunkBytes) {
             int end = Math.min(snapshot.length, start + chunkBytes);

@@ -1,5 +1,6 @@
 package io.tierlog.controller.bucket;
 
+import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
@@ -7,8 +8,10 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.objectstore.ObjectStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The active controller's work on the bucket: snapshots and deletions. Owned by the loop of one leadership. */
 public final class BucketJobs {
@@ -25,6 +28,11 @@ public final class BucketJobs {
         void haltController(String reason);
     }
 
+    /** Creates the jobs of one leadership. */
+    public interface Factory {
+        BucketJobs createJobs(EventLoop loop, Host host);
+    }
+
     private final SnapshotPublisher publisher;
     private final DeletionJob deletionJob;
 
@@ -37,9 +45,21 @@ public final class BucketJobs {
             ObjectStore store,
             BucketMetrics metrics,
             Host host) {
-        BucketContext context = new BucketContext(environment, config, loop, store, metrics, host);
-        this.publisher = new SnapshotPublisher(context, worker);
-        this.deletionJob = new DeletionJob(context, publisher::getPublishedIndex);
+        GenerationCheck generationCheck = new GenerationCheck(loop, store, host);
+        Supplier<Backoff> backoffFactory =
+                () -> new Backoff(Duration.ofMillis(250), Duration.ofSeconds(5), environment.random());
+        this.publisher = new SnapshotPublisher(
+                environment.clock(), config, loop, worker, store, metrics, host, generationCheck, backoffFactory.get());
+        this.deletionJob = new DeletionJob(
+                environment,
+                config,
+                loop,
+                store,
+                metrics,
+                host,
+                generationCheck,
+                backoffFactory,
+                publisher::getPublishedIndex);
     }
 
     public void start() {

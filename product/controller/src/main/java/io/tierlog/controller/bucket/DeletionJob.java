@@ -1,8 +1,11 @@
 package io.tierlog.controller.bucket;
 
 import io.tierlog.common.Backoff;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,11 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Works off the deletion queue of the metadata log, one batch at a time. A deletion runs only when a snapshot in the
+ * Executes the deletion queue of the metadata log, one batch at a time. A deletion runs only when a snapshot in the
  * bucket records it and the generation has just been checked, and it leaves the queue only after it has succeeded.
  *
  * <p>An aborted key stays in the queue until its final deletion. The sweeps before that are not recorded; a new leader
@@ -24,7 +28,13 @@ final class DeletionJob {
     private static final Logger LOG = LoggerFactory.getLogger(DeletionJob.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-    private final BucketContext context;
+    private final NodeEnvironment environment;
+    private final BucketConfig config;
+    private final EventLoop loop;
+    private final BucketMetrics metrics;
+    private final BucketJobs.Host host;
+    private final GenerationCheck generationCheck;
+    private final Supplier<Backoff> backoffFactory;
     private final LongSupplier publishedIndexSupplier;
     private final ObjectDeleter deleter;
     private final Backoff listingBackoff;
@@ -37,37 +47,50 @@ final class DeletionJob {
 
     private record Retry(Backoff backoff, long dueNanos) {}
 
-    DeletionJob(BucketContext context, LongSupplier publishedIndexSupplier) {
-        this.context = context;
+    DeletionJob(
+            NodeEnvironment environment,
+            BucketConfig config,
+            EventLoop loop,
+            ObjectStore store,
+            BucketMetrics metrics,
+            BucketJobs.Host host,
+            GenerationCheck generationCheck,
+            Supplier<Backoff> backoffFactory,
+            LongSupplier publishedIndexSupplier) {
+        this.environment = environment;
+        this.config = config;
+        this.loop = loop;
+        this.metrics = metrics;
+        this.host = host;
+        this.generationCheck = generationCheck;
+        this.backoffFactory = backoffFactory;
         this.publishedIndexSupplier = publishedIndexSupplier;
-        this.deleter =
-                new ObjectDeleter(context.store(), context.host().getImage().clusterId(), context.metrics());
-        this.listingBackoff = context.createBackoff();
+        this.deleter = new ObjectDeleter(store, host.getImage().clusterId(), metrics);
+        this.listingBackoff = backoffFactory.get();
     }
 
     void runBatch() {
-        MetadataImage image = context.host().getImage();
+        MetadataImage image = host.getImage();
         List<PendingDeletion> batch = selectBatch(image);
         if (batch.isEmpty()) {
-            context.loop().schedule(POLL_INTERVAL, this::runBatch);
+            loop.schedule(POLL_INTERVAL, this::runBatch);
             return;
         }
-        context.checkGeneration(
-                _ -> context.loop()
-                        .handleCompletion(
-                                deleter.deleteObjects(batch),
-                                failures -> completeBatch(batch, image.clusterTimeMs(), failures),
-                                context.environment().fatalErrorHandler()),
+        generationCheck.checkGeneration(
+                _ -> loop.handleCompletion(
+                        deleter.deleteObjects(batch),
+                        failures -> completeBatch(batch, image.clusterTimeMs(), failures),
+                        environment.fatalErrorHandler()),
                 error -> {
-                    context.metrics().failureCount().increment();
+                    metrics.failureCount().increment();
                     LOG.warn("Cannot check the generation before deleting objects; retrying: {}", error.toString());
-                    context.loop().schedule(listingBackoff.computeNextDelay(), this::runBatch);
+                    loop.schedule(listingBackoff.computeNextDelay(), this::runBatch);
                 });
     }
 
     private List<PendingDeletion> selectBatch(MetadataImage image) {
-        BucketConfig config = context.config();
-        long nowNanos = context.environment().clock().getMonotonicNanos();
+
+        long nowNanos = environment.clock().getMonotonicNanos();
         // Aborted keys are returned from their first sweep on, and filtered here.
         return image
                 .deletionQueue()
@@ -96,12 +119,12 @@ final class DeletionJob {
             long id = deletion.deletionId();
             Retry retry = retries.remove(id);
             if (failures.containsKey(id)) {
-                Backoff backoff = retry == null ? context.createBackoff() : retry.backoff();
+                Backoff backoff = retry == null ? backoffFactory.get() : retry.backoff();
                 retries.put(
                         id,
                         new Retry(
                                 backoff,
-                                context.environment().clock().getMonotonicNanos()
+                                environment.clock().getMonotonicNanos()
                                         + backoff.computeNextDelay().toNanos()));
             } else if (isFinal(deletion, startTimeMs)) {
                 completedSweepCounts.remove(id);
@@ -111,7 +134,7 @@ final class DeletionJob {
             }
         }
         if (!failures.isEmpty()) {
-            context.metrics().failureCount().add(failures.size());
+            metrics.failureCount().add(failures.size());
             LOG.warn(
                     "{} of {} deletions failed and will be retried; the first: {}",
                     failures.size(),
@@ -119,14 +142,12 @@ final class DeletionJob {
                     failures.firstEntry().getValue());
         }
         if (completedIds.isEmpty()) {
-            context.loop().schedule(failures.isEmpty() ? Duration.ZERO : POLL_INTERVAL, this::runBatch);
+            loop.schedule(failures.isEmpty() ? Duration.ZERO : POLL_INTERVAL, this::runBatch);
         } else {
             // Only a full batch is followed at once, so that a steady trickle costs one listing per interval.
-            Duration delay = batch.size() == context.config().deletionBatchSize() ? Duration.ZERO : POLL_INTERVAL;
-            context.host()
-                    .proposeDecision(
-                            entry -> entry.confirmDeletions(completedIds),
-                            () -> context.loop().schedule(delay, this::runBatch));
+            Duration delay = batch.size() == config.deletionBatchSize() ? Duration.ZERO : POLL_INTERVAL;
+            host.proposeDecision(
+                    entry -> entry.confirmDeletions(completedIds), () -> loop.schedule(delay, this::runBatch));
         }
     }
 
@@ -134,11 +155,11 @@ final class DeletionJob {
     private boolean isFinal(PendingDeletion deletion, long clusterTimeMs) {
         return deletion.reason() != PendingDeletion.Reason.ABORTED_SECOND_PASS
                 || clusterTimeMs - deletion.queuedTimeMs()
-                        >= context.config().abortedFinalDelay().toMillis();
+                        >= config.abortedFinalDelay().toMillis();
     }
 
     private int countDueSweeps(PendingDeletion deletion, long clusterTimeMs) {
-        return (int) context.config().abortedSweepDelays().stream()
+        return (int) config.abortedSweepDelays().stream()
                 .filter(delay -> clusterTimeMs - deletion.queuedTimeMs() >= delay.toMillis())
                 .count();
     }

@@ -11,6 +11,7 @@ import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,8 +22,10 @@ import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,12 @@ final class ObjectDeleter {
     private final ObjectStore store;
     private final UUID clusterId;
     private final BucketMetrics metrics;
+
+    /**
+     * The indexes of the page entries that the store has deleted, by the id of each incomplete deletion. A retry sends only
+     * the other keys; otherwise a page would need one pass without any per-key error.
+     */
+    private final Map<Long, BitSet> deletedEntryIndexes = new ConcurrentHashMap<>();
 
     ObjectDeleter(ObjectStore store, UUID clusterId, BucketMetrics metrics) {
         this.store = store;
@@ -71,7 +80,7 @@ final class ObjectDeleter {
         CompletableFuture<Void> preparation = switch (deletion.target()) {
             case PendingDeletion.SingleObject(OpenUpload object) ->
                 abortMultipartUploads(ObjectKeys.formatKey(clusterId, deletion.partitionId(), object));
-            case PendingDeletion.PageEntries entries -> deletePageEntries(deletion.partitionId(), entries);
+            case PendingDeletion.PageEntries entries -> deletePageEntries(deletionId, deletion.partitionId(), entries);
         };
         return preparation
                 .handle((_, error) -> error == null || recordFailure(failures, deletionId, error))
@@ -84,7 +93,8 @@ final class ObjectDeleter {
                         uploads.stream().map(store::abortMultipartUpload).toArray(CompletableFuture<?>[]::new)));
     }
 
-    private CompletableFuture<Void> deletePageEntries(PartitionId partitionId, PendingDeletion.PageEntries entries) {
+    private CompletableFuture<Void> deletePageEntries(
+            long deletionId, PartitionId partitionId, PendingDeletion.PageEntries entries) {
         String pageKey = ObjectKeys.formatPageKey(clusterId, partitionId, entries.page());
         return store.getObject(pageKey)
                 .thenApply(content -> decodePage(partitionId, entries.page(), content))
@@ -98,22 +108,38 @@ final class ObjectDeleter {
                     }
                     return CompletableFuture.failedFuture(error);
                 })
-                .thenCompose(segments -> deleteAllKeys(segments.stream()
-                        .filter(entries::includesSegment)
-                        .map(segment -> ObjectKeys.formatSegmentKey(clusterId, partitionId, segment))
-                        .toList()));
+                .thenCompose(segments -> deleteRemainingKeys(
+                        deletionId,
+                        segments.stream()
+                                .filter(entries::includesSegment)
+                                .map(segment -> ObjectKeys.formatSegmentKey(clusterId, partitionId, segment))
+                                .toList()));
     }
 
-    private CompletableFuture<Void> deleteAllKeys(List<String> keys) {
-        if (keys.isEmpty()) {
-            return CompletableFuture.allOf();
+    private CompletableFuture<Void> deleteRemainingKeys(long deletionId, List<String> keys) {
+        BitSet deletedIndexes = deletedEntryIndexes.computeIfAbsent(deletionId, _ -> new BitSet());
+        CompletableFuture<Void> calls = CompletableFuture.allOf();
+        for (List<Integer> indexes : IntStream.range(0, keys.size())
+                .filter(index -> !deletedIndexes.get(index))
+                .boxed()
+                .gather(Gatherers.windowFixed(MAX_KEYS_PER_CALL))
+                .toList()) {
+            calls = calls.thenCompose(
+                            _ -> deleteKeys(indexes.stream().map(keys::get).toList()))
+                    .thenAccept(failedKeys -> {
+                        Set<String> failedKeySet = new HashSet<>(failedKeys);
+                        indexes.forEach(index -> deletedIndexes.set(index, !failedKeySet.contains(keys.get(index))));
+                    });
         }
-        int count = Math.min(keys.size(), MAX_KEYS_PER_CALL);
-        return deleteKeys(keys.subList(0, count))
-                .thenCompose(failedKeys -> failedKeys.isEmpty()
-                        ? deleteAllKeys(keys.subList(count, keys.size()))
-                        : CompletableFuture.failedFuture(
-                                new IOException("The store did not delete " + failedKeys.getFirst())));
+        return calls.thenCompose(_ -> {
+            int failedIndex = deletedIndexes.nextClearBit(0);
+            if (failedIndex < keys.size()) {
+                return CompletableFuture.failedFuture(
+                        new IOException("The store did not delete " + keys.get(failedIndex)));
+            }
+            deletedEntryIndexes.remove(deletionId);
+            return CompletableFuture.allOf();
+        });
     }
 
     private CompletableFuture<?> deleteSingleObjects(List<PendingDeletion> deletions, Map<Long, String> failures) {

@@ -1,12 +1,15 @@
 package io.tierlog.controller.bucket;
 
 import io.tierlog.common.Backoff;
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.common.io.Worker;
 import io.tierlog.controller.bucket.MetadataBucket.SnapshotId;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.objectstore.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -36,7 +39,13 @@ final class SnapshotPublisher {
     private static final long RETENTION_BYTES_PER_SECOND = 1 << 20;
     private static final long IMMEDIATE_BYTES_PER_SECOND = 20 << 20;
 
-    private final BucketContext context;
+    private final Clock clock;
+    private final BucketConfig config;
+    private final EventLoop loop;
+    private final ObjectStore store;
+    private final BucketMetrics metrics;
+    private final BucketJobs.Host host;
+    private final GenerationCheck generationCheck;
     private final Worker worker;
     private final Backoff backoff;
     private Urgency urgency = Urgency.NONE;
@@ -50,10 +59,25 @@ final class SnapshotPublisher {
     private long lastSizeBytes;
     private long lastPublishNanos;
 
-    SnapshotPublisher(BucketContext context, Worker worker) {
-        this.context = context;
+    SnapshotPublisher(
+            Clock clock,
+            BucketConfig config,
+            EventLoop loop,
+            Worker worker,
+            ObjectStore store,
+            BucketMetrics metrics,
+            BucketJobs.Host host,
+            GenerationCheck generationCheck,
+            Backoff backoff) {
+        this.clock = clock;
+        this.config = config;
+        this.loop = loop;
+        this.store = store;
+        this.metrics = metrics;
+        this.host = host;
+        this.generationCheck = generationCheck;
         this.worker = worker;
-        this.backoff = context.createBackoff();
+        this.backoff = backoff;
     }
 
     /** Returns the index of the newest snapshot that this leadership has written. */
@@ -62,7 +86,7 @@ final class SnapshotPublisher {
     }
 
     void handleRecords(List<MetadataRecord> records) {
-        long nextDeletionId = context.host().getImage().deletionQueue().nextDeletionId();
+        long nextDeletionId = host.getImage().deletionQueue().nextDeletionId();
         Urgency newUrgency = nextDeletionId == lastSeenNextDeletionId ? Urgency.NONE : Urgency.RETENTION;
         lastSeenNextDeletionId = nextDeletionId;
         for (MetadataRecord record : records) {
@@ -76,34 +100,32 @@ final class SnapshotPublisher {
 
     void publishSnapshot() {
         publishing = true;
-        context.checkGeneration(this::writeSnapshot, this::retrySnapshot);
+        generationCheck.checkGeneration(this::writeSnapshot, this::retrySnapshot);
     }
 
     private void writeSnapshot(MetadataBucket.ClusterListing listing) {
-        MetadataImage image = context.host().getImage();
+        MetadataImage image = host.getImage();
         SnapshotId id = SnapshotId.fromImage(image);
         urgency = Urgency.NONE;
         lastSeenNextDeletionId = image.deletionQueue().nextDeletionId();
-        context.loop()
-                .handleCompletion(
-                        worker.submit(() -> MetadataBucket.encodeSnapshot(image))
-                                .thenCompose(content -> context.store()
-                                        .putObject(id.formatKey(), ByteBuffer.wrap(content))
-                                        .thenApply(_ -> content.length)),
-                        sizeBytes -> {
-                            context.metrics().snapshotCount().increment();
-                            publishedIndex = id.index();
-                            lastSizeBytes = sizeBytes;
-                            lastPublishNanos = context.environment().clock().getMonotonicNanos();
-                            backoff.reset();
-                            if (!image.unpublishedGaps().isEmpty()) {
-                                context.host().proposeDecision(entry -> entry.confirmSnapshot(id.index()), () -> {});
-                            }
-                            pruneSnapshots(listing, id);
-                            publishing = false;
-                            scheduleSnapshot();
-                        },
-                        this::retrySnapshot);
+        loop.handleCompletion(
+                worker.submit(() -> MetadataBucket.encodeSnapshot(image))
+                        .thenCompose(content -> store.putObject(id.formatKey(), ByteBuffer.wrap(content))
+                                .thenApply(_ -> content.length)),
+                sizeBytes -> {
+                    metrics.snapshotCount().increment();
+                    publishedIndex = id.index();
+                    lastSizeBytes = sizeBytes;
+                    lastPublishNanos = clock.getMonotonicNanos();
+                    backoff.reset();
+                    if (!image.unpublishedGaps().isEmpty()) {
+                        host.proposeDecision(entry -> entry.confirmSnapshot(id.index()), () -> {});
+                    }
+                    pruneSnapshots(listing, id);
+                    publishing = false;
+                    scheduleSnapshot();
+                },
+                this::retrySnapshot);
     }
 
     /** Deletes the oldest snapshots. The next snapshot repeats a deletion that fails. */
@@ -111,20 +133,19 @@ final class SnapshotPublisher {
         List<SnapshotId> older =
                 listing.snapshots().stream().filter(id -> !id.equals(newest)).toList();
         int obsoleteCount =
-                Math.min(older.size() + 1 - context.config().retainedSnapshotCount(), ObjectDeleter.MAX_KEYS_PER_CALL);
+                Math.min(older.size() + 1 - config.retainedSnapshotCount(), ObjectDeleter.MAX_KEYS_PER_CALL);
         if (obsoleteCount > 0) {
-            context.store()
-                    .deleteObjects(older.stream()
-                            .limit(obsoleteCount)
-                            .map(SnapshotId::formatKey)
-                            .toList());
+            store.deleteObjects(older.stream()
+                    .limit(obsoleteCount)
+                    .map(SnapshotId::formatKey)
+                    .toList());
         }
     }
 
     private void retrySnapshot(Throwable error) {
-        context.metrics().failureCount().increment();
+        metrics.failureCount().increment();
         LOG.warn("Cannot copy the metadata snapshot to the bucket; retrying: {}", error.toString());
-        context.loop().schedule(backoff.computeNextDelay(), this::publishSnapshot);
+        loop.schedule(backoff.computeNextDelay(), this::publishSnapshot);
     }
 
     private void scheduleSnapshot() {
@@ -134,15 +155,15 @@ final class SnapshotPublisher {
         if (timer != null) {
             timer.cancel();
         }
-        long pauseMs = context.config().snapshotInterval().toMillis();
+        long pauseMs = config.snapshotInterval().toMillis();
         if (urgency == Urgency.IMMEDIATE) {
             pauseMs = Math.min(pauseMs, 100 + 1000 * lastSizeBytes / IMMEDIATE_BYTES_PER_SECOND);
         } else if (urgency == Urgency.RETENTION) {
             pauseMs = Math.min(pauseMs, 1000 + 1000 * lastSizeBytes / RETENTION_BYTES_PER_SECOND);
         }
-        long elapsedNanos = context.environment().clock().getMonotonicNanos() - lastPublishNanos;
-        timer = context.loop()
-                .schedule(Math.max(0, TimeUnit.MILLISECONDS.toNanos(pauseMs) - elapsedNanos), this::publishSnapshot);
+        long elapsedNanos = clock.getMonotonicNanos() - lastPublishNanos;
+        timer = loop.schedule(
+                Math.max(0, TimeUnit.MILLISECONDS.toNanos(pauseMs) - elapsedNanos), this::publishSnapshot);
     }
 
     private static Urgency classifyRecord(MetadataRecord record) {

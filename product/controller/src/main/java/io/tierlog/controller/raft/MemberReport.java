@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * What one controller knows about itself and the quorum.
  *
  * @param peerId empty while the controller has no usable data directory
- * @param lineage see {@link io.tierlog.controller.ConsensusLog.StateMachine#getLineage}
+ * @param lineage see {@link io.tierlog.controller.consensus.ConsensusLog.StateMachine#getLineage}
  * @param members the voters of the last configuration in its log
  * @param previousMembers the voters that must also agree while a change is in progress; otherwise empty
  */

@@ -4,7 +4,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.controller.ConsensusLog.StateMachine;
+import io.tierlog.controller.consensus.ConsensusLog.StateMachine;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.OverlappingFileLockException;

@@ -4,7 +4,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.controller.ConsensusLog;
+import io.tierlog.controller.consensus.ConsensusLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;

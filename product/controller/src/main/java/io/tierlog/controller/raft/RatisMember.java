@@ -1,7 +1,7 @@
 package io.tierlog.controller.raft;
 
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.controller.ConsensusLog;
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
 import java.io.IOException;
 import java.nio.file.Path;

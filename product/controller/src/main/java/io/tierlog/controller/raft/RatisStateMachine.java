@@ -2,7 +2,7 @@ package io.tierlog.controller.raft;
 
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
-import io.tierlog.controller.ConsensusLog;
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.tierlog.controller.raft;
 
-import io.tierlog.controller.ConsensusLog;
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.runtime.system.FileSystemDisk;
 import io.tierlog.runtime.system.SystemEnvironment;

@@ -9,8 +9,8 @@ import java.util.List;
  *
  * @param leadershipId a random value for each period in which one controller is active. Unlike a term, it is not used
  *     again after all controllers have been rolled back
- * @param wallClockMs the nodes' wall-clock time that corresponds to the cluster time after this entry, or {@link
- *     #UNKNOWN_WALL_CLOCK}
+ * @param wallClockMs constant in new entries. Release 0.1.0 changed it in entries without records, and such an entry
+ *     advances the index on replay
  */
 public record LogEntry(long term, long leadershipId, long baseIndex, long wallClockMs, List<MetadataRecord> records) {
     public static final long UNKNOWN_WALL_CLOCK = -1;

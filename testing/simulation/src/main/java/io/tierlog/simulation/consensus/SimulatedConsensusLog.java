@@ -2,7 +2,7 @@ package io.tierlog.simulation.consensus;
 
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.controller.ConsensusLog;
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.simulatedio.SimulatedNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;

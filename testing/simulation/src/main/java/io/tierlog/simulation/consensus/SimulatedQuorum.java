@@ -1,6 +1,6 @@
 package io.tierlog.simulation.consensus;
 
-import io.tierlog.controller.ConsensusLog;
+import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.simulatedio.SimulatedNetwork;
 import io.tierlog.simulatedio.SimulatedNode;

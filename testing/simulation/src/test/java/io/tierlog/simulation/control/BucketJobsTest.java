@@ -23,6 +23,7 @@ import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -104,6 +105,22 @@ class BucketJobsTest {
     }
 
     @Test
+    void repeatsOnlyTheKeysOfPageThatTheStoreDidNotDelete() {
+        List<String> keys = commitSegments(30);
+        commitPage(30);
+        Map<String, Integer> attemptCounts = new HashMap<>();
+        // Some key fails in each of the first 10 calls.
+        store.setUndeletableKeys(key -> attemptCounts.merge(key, 1, Integer::sum) <= keys.indexOf(key) - 19);
+
+        expireSegments(30);
+        simulation.runUntil(() -> listDataKeys().isEmpty(), Duration.ofMinutes(2));
+
+        for (int index = 0; index < keys.size(); index++) {
+            assertThat(attemptCounts.get(keys.get(index))).as("key %d", index).isEqualTo(Math.max(1, index - 18));
+        }
+    }
+
+    @Test
     void removesLatePutOfAbortedKeySoonAndOnceMoreMuchLater() {
         String key = beginUpload();
         cluster.brokers.get(1).node.crash();
@@ -116,10 +133,10 @@ class BucketJobsTest {
         simulation.runFor(Duration.ofMinutes(15));
         bucket.putObject(key, new byte[1]);
         simulation.getNodes().forEach(SimulatedNode::crash);
-        simulation.getNodes().forEach(node -> node.shiftWallClock(Duration.ofHours(6)));
         cluster.controllerNodes.forEach(cluster::startController);
-        List.of(1, 2, 3).forEach(cluster::restartBroker);
-        simulation.runFor(Duration.ofSeconds(10));
+        simulation.runFor(Duration.ofMinutes(1));
+        bucket.putObject(key, new byte[1]);
+        simulation.runFor(Duration.ofHours(6).minusMinutes(16));
         assertThat(cluster.getImage().deletionQueue().deletions()).isEmpty();
         assertThat(listDataKeys()).isEmpty();
     }

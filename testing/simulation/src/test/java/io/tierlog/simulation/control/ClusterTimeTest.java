@@ -2,10 +2,15 @@ package io.tierlog.simulation.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.controller.Controller;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.decision.Restoration;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ClusterTimeTest {
@@ -20,52 +25,125 @@ class ClusterTimeTest {
             cluster.quorum.changeLeader();
             simulation.runFor(Duration.ofSeconds(10));
         }
+
         assertThat(getLagMs()).isBetween(0L, 1000L);
     }
 
     @Test
     void advancesAtMonotonicRateWhenAllClocksJumpForward() {
-        simulation.runFor(Duration.ofSeconds(10));
-        long startTimeMs = cluster.getImage().clusterTimeMs();
-        simulation.getNodes().forEach(node -> node.shiftWallClock(YEAR));
-        for (int round = 0; round < 6; round++) {
-            simulation.runFor(Duration.ofSeconds(10));
-            cluster.quorum.changeLeader();
-        }
-        assertThat(cluster.getImage().clusterTimeMs() - startTimeMs).isBetween(59_000L, 61_000L);
+        assertMonotonicRateAfter(() -> shiftAllClocks(YEAR));
+    }
+
+    @Test
+    void advancesAtMonotonicRateWhenAllClocksJumpBackward() {
+        assertMonotonicRateAfter(() -> shiftAllClocks(YEAR.negated()));
     }
 
     @Test
     void keepsAdvancingWhenOneClockJumpsBackward() {
         cluster.quorum.getLeader().shiftWallClock(YEAR.negated());
         simulation.runFor(Duration.ofSeconds(30));
+
         assertThat(getLagMs()).isBetween(0L, 1000L);
     }
 
     @Test
-    void countsFullStopAsAgeAndIgnoresOneWrongClock() {
-        restartCluster(Duration.ofDays(3), () -> cluster.controllerNodes.forEach(node -> node.shiftWallClock(YEAR)));
-        assertThat(getLagMs()).isBetween(0L, 1000L);
+    void advancesAtMonotonicRateFromStoredTimeThatIsAheadOfAllClocks() {
+        simulation.runFor(Duration.ofSeconds(5));
+        MetadataImage image = cluster.getImage();
+        long jumpedTimeMs = image.clusterTimeMs() + YEAR.toMillis();
+        MetadataImage jumpedImage =
+                image.applyEntry(image.position(), List.of(new MetadataRecord.ClusterTimeAdvanced(jumpedTimeMs)));
+        cluster.brokers.values().forEach(broker -> broker.node.crash());
+        cluster.replaceQuorum(Controller.encodeInitialSnapshot(Restoration.createFirstImage(jumpedImage, 1, Map.of())));
+
+        assertMonotonicRateAfter(() -> {});
+        assertThat(cluster.getImage().clusterTimeMs()).isGreaterThan(jumpedTimeMs);
     }
 
     @Test
-    void doesNotAddEarlierLagAtTheNextFullStop() {
-        simulation.runFor(Duration.ofSeconds(10));
-        simulation.getNodes().forEach(node -> node.shiftWallClock(YEAR));
-        simulation.runFor(Duration.ofSeconds(10));
-        long timeBeforeStopMs = cluster.getImage().clusterTimeMs();
-        restartCluster(Duration.ofHours(1), () -> {});
-        assertThat(Duration.ofMillis(cluster.getImage().clusterTimeMs() - timeBeforeStopMs))
-                .isBetween(Duration.ofHours(1), Duration.ofHours(1).plusSeconds(10));
+    void doesNotCountFullStopAfterWhichAllClocksAreAhead() {
+        assertNoJumpAfter(() -> restartCluster(() -> shiftAllClocks(YEAR)));
     }
 
-    private void restartCluster(Duration stopDuration, Runnable actionWhileStopped) {
+    @Test
+    void ignoresWrongClockOfMachineWithBrokerAndControllerAtRestarts() {
+        for (int round = 0; round < 10; round++) {
+            int index = round % 3;
+            List<SimulatedNode> machine =
+                    List.of(cluster.controllerNodes.get(index), cluster.brokers.get(index + 1).node);
+            assertNoJumpAfter(() -> restartCluster(() -> machine.forEach(node -> node.shiftWallClock(YEAR))));
+            assertNoJumpAfter(() -> cluster.controllerNodes.forEach(node -> {
+                node.crash();
+                cluster.startController(node);
+                simulation.runFor(Duration.ofSeconds(2));
+            }));
+            machine.forEach(node -> node.shiftWallClock(YEAR.negated()));
+        }
+    }
+
+    @Test
+    void doesNotCountTimeWithoutQuorumInWhichBrokersSawNoTick() {
+        simulation.runFor(Duration.ofSeconds(10));
+        cluster.controllerNodes.forEach(SimulatedNode::crash);
+        cluster.startController(cluster.controllerNodes.getFirst());
+        cluster.startController(cluster.controllerNodes.get(1));
+        simulation.runFor(Duration.ofSeconds(10));
+        SimulatedNode leader = cluster.quorum.getLeader();
+        long startTimeMs = cluster.getImage().clusterTimeMs();
+
+        cluster.controllerNodes.forEach(node -> {
+            if (node != leader) {
+                node.crash();
+            }
+        });
+        simulation.runFor(Duration.ofMinutes(10));
+        cluster.controllerNodes.stream().filter(node -> node != leader).forEach(cluster::startController);
+        for (int round = 0; round < 5; round++) {
+            simulation.runFor(Duration.ofSeconds(2));
+            cluster.quorum.changeLeader();
+        }
+
+        assertThat(cluster.getImage().clusterTimeMs() - startTimeMs).isBetween(5_000L, 21_000L);
+    }
+
+    private void assertMonotonicRateAfter(Runnable action) {
+        simulation.runFor(Duration.ofSeconds(10));
+        long startTimeMs = cluster.getImage().clusterTimeMs();
+
+        action.run();
+        for (int round = 0; round < 6; round++) {
+            simulation.runFor(Duration.ofSeconds(10));
+            cluster.quorum.changeLeader();
+        }
+
+        assertThat(cluster.getImage().clusterTimeMs() - startTimeMs).isBetween(59_000L, 61_000L);
+    }
+
+    private void assertNoJumpAfter(Runnable action) {
+        simulation.runFor(Duration.ofSeconds(10));
+        long previousTimeMs = cluster.getImage().clusterTimeMs();
+        simulation.runUntil(() -> cluster.getImage().clusterTimeMs() > previousTimeMs);
+        long startTimeMs = cluster.getImage().clusterTimeMs();
+        long startNanos = simulation.getNowNanos();
+
+        action.run();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        long elapsedMs = Duration.ofNanos(simulation.getNowNanos() - startNanos).toMillis();
+        // The tick that set startTimeMs was decided one commit latency before startNanos.
+        assertThat(cluster.getImage().clusterTimeMs() - startTimeMs).isBetween(5_000L, elapsedMs + 100);
+    }
+
+    private void shiftAllClocks(Duration shift) {
+        simulation.getNodes().forEach(node -> node.shiftWallClock(shift));
+    }
+
+    private void restartCluster(Runnable actionWhileStopped) {
         simulation.getNodes().forEach(SimulatedNode::crash);
-        simulation.getNodes().forEach(node -> node.shiftWallClock(stopDuration));
         actionWhileStopped.run();
         cluster.controllerNodes.forEach(cluster::startController);
         List.of(1, 2, 3).forEach(cluster::restartBroker);
-        simulation.runFor(Duration.ofSeconds(5));
     }
 
     private long getLagMs() {

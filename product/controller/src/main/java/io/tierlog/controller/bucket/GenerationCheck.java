@@ -1,23 +1,20 @@
 package io.tierlog.controller.bucket;
 
-import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
-import java.time.Duration;
 import java.util.function.Consumer;
 
-/** What the bucket jobs of one leadership share. */
-record BucketContext(
-        NodeEnvironment environment,
-        BucketConfig config,
-        EventLoop loop,
-        ObjectStore store,
-        BucketMetrics metrics,
-        BucketJobs.Host host) {
-    Backoff createBackoff() {
-        return new Backoff(Duration.ofMillis(250), Duration.ofSeconds(5), environment.random());
+/** Stops a quorum from changing the bucket after a restore has replaced it, or after it has lost entries. */
+final class GenerationCheck {
+    private final EventLoop loop;
+    private final MetadataBucket bucket;
+    private final BucketJobs.Host host;
+
+    GenerationCheck(EventLoop loop, ObjectStore store, BucketJobs.Host host) {
+        this.loop = loop;
+        this.bucket = new MetadataBucket(store);
+        this.host = host;
     }
 
     /**
@@ -26,7 +23,7 @@ record BucketContext(
      */
     void checkGeneration(Consumer<MetadataBucket.ClusterListing> onCurrent, Consumer<Throwable> onFailure) {
         loop.handleCompletion(
-                new MetadataBucket(store).listCluster(host.getImage().clusterId()),
+                bucket.listCluster(host.getImage().clusterId()),
                 listing -> {
                     MetadataImage image = host.getImage();
                     MetadataBucket.SnapshotId newest = listing.snapshots().isEmpty()

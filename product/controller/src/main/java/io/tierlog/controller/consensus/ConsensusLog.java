@@ -1,4 +1,4 @@
-package io.tierlog.controller;
+package io.tierlog.controller.consensus;
 
 import io.tierlog.metadata.MetadataPosition;
 import java.io.IOException;

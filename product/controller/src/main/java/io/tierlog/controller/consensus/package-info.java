@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.controller.consensus;
+
+import org.jspecify.annotations.NullMarked;
