@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.acl.AclOperation;
@@ -76,8 +77,12 @@ public final class AccessPolicy {
         return deriveCredential(mechanism, saltedPassword, deriveSalt(secret, userName + mechanism), ITERATION_COUNT);
     }
 
-    public boolean hasUser(AccessControl access, String userName) {
-        return MECHANISMS.stream().anyMatch(mechanism -> findCredential(access, userName, mechanism) != null);
+    /** Returns the credentials of a user, the strongest first; none if it does not exist. */
+    public List<ScramCredential> listCredentials(AccessControl access, String userName) {
+        return MECHANISMS.stream()
+                .map(mechanism -> findCredential(access, userName, mechanism))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Checks a password against the user's strongest SCRAM credential. It takes milliseconds, so it runs on a worker. */
@@ -103,9 +108,13 @@ public final class AccessPolicy {
                 && createPermissions(access, userName, host).allowsCluster(AclOperation.DESCRIBE);
     }
 
+    public boolean isSuperUser(String principal) {
+        return superUsers.contains(principal);
+    }
+
     public Permissions createPermissions(AccessControl access, String userName, String host) {
         String principal = PRINCIPAL_PREFIX + userName;
-        return superUsers.contains(principal)
+        return isSuperUser(principal)
                 ? Permissions.UNRESTRICTED
                 : new Permissions(access.acls(), writers, principal, host);
     }

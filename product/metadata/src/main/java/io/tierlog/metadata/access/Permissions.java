@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.protocol.Errors;
@@ -85,13 +86,23 @@ public final class Permissions {
         return containsOperation(getClusterOperations(), operation);
     }
 
-    /** Returns whether any binding allows writing to a topic, which need not exist. */
-    public boolean hasWriteBinding() {
-        return acls == null
-                || writers.containsWriter(acls, principal, WILDCARD)
-                || writers.containsWriter(acls, principal, host)
-                || writers.containsWriter(acls, WILDCARD_PRINCIPAL, WILDCARD)
-                || writers.containsWriter(acls, WILDCARD_PRINCIPAL, host);
+    /** Returns whether the principal may write to some topic, which need not exist. */
+    public boolean allowsWritingSomeTopic() {
+        NavigableSet<AclEntry> entries = acls;
+        return entries == null
+                || Stream.of(principal, WILDCARD_PRINCIPAL)
+                        .flatMap(candidate -> writers.findBindings(entries, candidate).stream())
+                        .filter(this::matchesHost)
+                        .anyMatch(this::isEffectiveForWriting);
+    }
+
+    /** Returns whether no Deny covers all the topic names of {@code allow}. */
+    private boolean isEffectiveForWriting(AclEntry allow) {
+        boolean literal = allow.patternType() == PatternType.LITERAL;
+        boolean wildcard = literal && allow.resourceName().equals(WILDCARD);
+        return containsOperation(
+                computeOperations(ResourceType.TOPIC, wildcard ? "" : allow.resourceName(), literal && !wildcard),
+                AclOperation.WRITE);
     }
 
     public void requireTopic(String topicName, AclOperation operation) {
@@ -123,11 +134,18 @@ public final class Permissions {
     }
 
     private int computeOperations(ResourceType type, String name) {
+        return computeOperations(type, name, true);
+    }
+
+    /** Unless {@code isWholeName}, applies only the bindings that match every name that starts with {@code name}. */
+    private int computeOperations(ResourceType type, String name, boolean isWholeName) {
         if (acls == null) {
             return ALL_OPERATIONS;
         }
         List<AclEntry> bindings = new ArrayList<>();
-        collectBindings(acls, type, PatternType.LITERAL, name, bindings);
+        if (isWholeName) {
+            collectBindings(acls, type, PatternType.LITERAL, name, bindings);
+        }
         collectBindings(acls, type, PatternType.LITERAL, WILDCARD, bindings);
         // Every prefix of the name that has bindings sorts at or below it, so each step skips to the next candidate.
         for (String prefix = name; !prefix.isEmpty(); ) {
@@ -172,7 +190,7 @@ public final class Permissions {
     }
 
     private boolean matchesHost(AclEntry acl) {
-        return acl.host().equals(WILDCARD) || acl.host().equals(host);
+        return HostPattern.matchesHost(acl.host(), host);
     }
 
     private static int combineOperations(List<AclEntry> bindings, AclPermissionType permissionType) {

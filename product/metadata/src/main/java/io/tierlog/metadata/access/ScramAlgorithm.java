@@ -48,6 +48,7 @@ public final class ScramAlgorithm {
                 encoder.encodeToString(salt),
                 encoder.encodeToString(keys.storedKey()),
                 encoder.encodeToString(keys.serverKey()),
-                iterationCount);
+                iterationCount,
+                0);
     }
 }

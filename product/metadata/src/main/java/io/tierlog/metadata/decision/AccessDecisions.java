@@ -4,7 +4,9 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.access.AccessControl;
+import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.AclValidation;
 import io.tierlog.metadata.access.QuotaEntity;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
@@ -12,13 +14,11 @@ import io.tierlog.metadata.rpc.ControllerRequest.AlterQuotas;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.ScramMechanism;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Changes of credentials, ACL bindings and client quotas. */
@@ -59,7 +59,19 @@ final class AccessDecisions {
                     "User '%s' has no %s credential"
                             .formatted(identity.userName(), identity.mechanism().mechanismName()));
         }
-        entry.addRecord(new MetadataRecord.ScramCredentialChanged(identity, credential));
+        entry.addRecord(new MetadataRecord.ScramCredentialChanged(
+                identity, credential == null ? null : credential.withUserId(selectUserId(identity.userName()))));
+    }
+
+    /** Returns the id of an existing user, or a new one. Users of 0.1.0 have the id 0. */
+    private long selectUserId(String userName) {
+        return AccessPolicy.MECHANISMS.stream()
+                .map(mechanism ->
+                        entry.getImage().accessControl().credentials().get(new ScramIdentity(userName, mechanism)))
+                .filter(Objects::nonNull)
+                .mapToLong(ScramCredential::userId)
+                .findFirst()
+                .orElseGet(() -> entry.getInputs().random().nextLong(1, Long.MAX_VALUE));
     }
 
     void alterAcls(List<AclEntry> addedAcls, List<AclEntry> removedAcls) {
@@ -113,21 +125,7 @@ final class AccessDecisions {
         validateText("resource name", acl.resourceName(), Errors.INVALID_REQUEST);
         validateText("principal", acl.principal(), Errors.INVALID_REQUEST);
         validateText("host", acl.host(), Errors.INVALID_REQUEST);
-        if (acl.resourceType().isUnknown()
-                || acl.resourceType() == ResourceType.ANY
-                || !acl.patternType().isSpecific()
-                || acl.operation().isUnknown()
-                || acl.operation() == AclOperation.ANY
-                || acl.permissionType().isUnknown()
-                || acl.permissionType() == AclPermissionType.ANY) {
-            throw new RequestException(
-                    Errors.INVALID_REQUEST, "An ACL binding cannot contain ANY, MATCH or UNKNOWN: " + acl);
-        }
-        if (acl.principal().indexOf(':') < 1) {
-            throw new RequestException(
-                    Errors.INVALID_REQUEST,
-                    "The principal '%s' does not have the form User:name".formatted(acl.principal()));
-        }
+        AclValidation.validateBinding(acl);
     }
 
     /** The message omits the value, which may be a secret. */

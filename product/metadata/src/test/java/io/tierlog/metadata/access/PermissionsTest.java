@@ -48,11 +48,12 @@ class PermissionsTest {
                         .isEqualTo(isAllowed(acls, ResourceType.GROUP, name, operation));
                 allowedCount += expected ? 1 : 0;
             }
-            assertThat(permissions.hasWriteBinding())
-                    .isEqualTo(selectBindings(acls, ResourceType.TOPIC)
-                            .anyMatch(acl -> acl.permissionType() == AclPermissionType.ALLOW
-                                    && Set.of(AclOperation.WRITE, AclOperation.ALL)
-                                            .contains(acl.operation())));
+            // No binding has the letter z, so these names represent every topic.
+            assertThat(permissions.allowsWritingSomeTopic())
+                    .as("%s", acls)
+                    .isEqualTo(acls.stream()
+                            .flatMap(acl -> Stream.of(acl.resourceName(), acl.resourceName() + "z", "z"))
+                            .anyMatch(topic -> isAllowed(acls, ResourceType.TOPIC, topic, AclOperation.WRITE)));
         }
         assertThat(allowedCount).isBetween(500, 10_000);
     }
@@ -82,7 +83,7 @@ class PermissionsTest {
         return acls.stream()
                 .filter(acl -> acl.resourceType() == type
                         && List.of(PRINCIPAL, "User:*").contains(acl.principal())
-                        && List.of(HOST, "*").contains(acl.host()));
+                        && List.of(HOST, "*", "10.0.0.0/30").contains(acl.host()));
     }
 
     private AclEntry createBinding() {
@@ -91,7 +92,7 @@ class PermissionsTest {
                 chooseElement(List.of(PatternType.LITERAL, PatternType.PREFIXED)),
                 random.nextInt(20) == 0 ? "*" : createName(4),
                 chooseElement(List.of(PRINCIPAL, PRINCIPAL, "User:*", "User:aa", "User:")),
-                chooseElement(List.of(HOST, "*", "10.0.0.10")),
+                chooseElement(List.of(HOST, "*", "10.0.0.0/30", "10.0.0.10", "10.0.0.4/30")),
                 random.nextInt(8) == 0 ? AclOperation.ALL : chooseElement(OPERATIONS),
                 random.nextInt(4) == 0 ? AclPermissionType.DENY : AclPermissionType.ALLOW);
     }

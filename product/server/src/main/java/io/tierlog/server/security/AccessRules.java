@@ -77,7 +77,7 @@ public final class AccessRules {
     }
 
     private static void requireProducer(Permissions permissions) {
-        if (!permissions.hasWriteBinding()) {
+        if (!permissions.allowsWritingSomeTopic()) {
             permissions.requireCluster(AclOperation.IDEMPOTENT_WRITE);
         }
     }

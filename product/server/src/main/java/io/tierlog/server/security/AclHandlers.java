@@ -3,6 +3,7 @@ package io.tierlog.server.security;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.RequestContext;
@@ -27,7 +28,6 @@ import org.apache.kafka.common.requests.DeleteAclsResponse;
 import org.apache.kafka.common.requests.DescribeAclsRequest;
 import org.apache.kafka.common.requests.DescribeAclsResponse;
 import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 
@@ -102,21 +102,24 @@ public final class AclHandlers {
                         .toList());
     }
 
-    private void requireAuthentication() {
-        if (!services.requiresAuthentication()) {
+    private AccessPolicy requireAuthentication() {
+        AccessPolicy policy = services.getBroker().security().listener().policy();
+        if (policy == null) {
             throw new RequestException(
                     Errors.SECURITY_DISABLED, "ACLs have no effect, because this broker has no cluster.secret.file");
         }
+        return policy;
     }
 
-    private static AclEntry convertToEntry(CreateAclsRequestData.AclCreation creation) {
-        ResourceType type = ResourceType.fromCode(creation.resourceType());
-        if (type == ResourceType.CLUSTER && !creation.resourceName().equals(Resource.CLUSTER_NAME)) {
+    private AclEntry convertToEntry(CreateAclsRequestData.AclCreation creation) {
+        if (creation.permissionType() == AclPermissionType.DENY.code()
+                && requireAuthentication().isSuperUser(creation.principal())) {
             throw new RequestException(
-                    Errors.INVALID_REQUEST, "The name of the cluster resource is " + Resource.CLUSTER_NAME);
+                    Errors.INVALID_REQUEST,
+                    "principal=%s is a super user, to which no Deny applies".formatted(creation.principal()));
         }
         return new AclEntry(
-                type,
+                ResourceType.fromCode(creation.resourceType()),
                 PatternType.fromCode(creation.resourcePatternType()),
                 creation.resourceName(),
                 creation.principal(),

@@ -79,6 +79,7 @@ public final class SaslHandlers {
         // Clients do not retry a failed login, so it must see a user or an ACL that was just created through another
         // broker.
         return services.refreshImage().thenApply(image -> {
+            session.setLoginAccess(image.accessControl());
             session.setSaslExchange(
                     mechanism.equals(SaslExchange.PLAIN)
                             ? new SlowExchange(SaslExchange.createPlain(policy, image.accessControl()))
@@ -130,13 +131,18 @@ public final class SaslHandlers {
 
     private SaslAuthenticateResponseData applyStep(
             ClientConnection connection, SaslExchange exchange, SaslExchange.@Nullable Step step) {
-        if (step == null) {
+        String userName = step == null ? null : step.userName();
+        if (step == null
+                || (userName != null
+                        && !connection
+                                .getSession()
+                                .isLoginCurrent(userName, services.getImage().accessControl()))) {
             failLogin(connection, "the user name, the password or the message is invalid");
             return new SaslAuthenticateResponseData()
                     .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
                     .setErrorMessage("Authentication failed: invalid user name or password");
         }
-        String userName = step.userName();
+
         if (userName == null) {
             connection.getSession().setSaslExchange(exchange);
         } else {

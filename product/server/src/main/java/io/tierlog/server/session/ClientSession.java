@@ -3,6 +3,8 @@ package io.tierlog.server.session;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.access.Permissions;
+import io.tierlog.metadata.access.ScramCredential;
+import java.util.List;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,12 @@ public final class ClientSession {
     private final @Nullable AccessPolicy policy;
     private final String host;
     private @Nullable String userName;
-    private boolean hasPassword;
+    /** The {@link ScramCredential#userId} of a login with a password. */
+    private @Nullable Long userId;
+
+    /** The credentials against which the pending login is verified. */
+    private AccessControl loginAccess = AccessControl.EMPTY;
+
     private boolean loginStarted;
     private boolean usesRawMessages;
     private @Nullable SaslExchange saslExchange;
@@ -68,9 +75,19 @@ public final class ClientSession {
         return exchange;
     }
 
+    public void setLoginAccess(AccessControl access) {
+        loginAccess = access;
+    }
+
+    /** Returns whether the user's credentials in {@code access} are still those that the pending login was verified against. */
+    public boolean isLoginCurrent(String name, AccessControl access) {
+        return policy != null && policy.listCredentials(loginAccess, name).equals(policy.listCredentials(access, name));
+    }
+
     public void completeLogin(String name) {
         userName = name;
-        hasPassword = true;
+        userId = findUserId(loginAccess, name);
+        loginAccess = AccessControl.EMPTY;
     }
 
     /** Returns the client's permissions; throws, which closes the connection, unless it is a user that still exists. */
@@ -81,7 +98,7 @@ public final class ClientSession {
         }
         if (permissions == null || access != permissionSource) {
             String name = requireUserName();
-            if (hasPassword && !policy.hasUser(access, name)) {
+            if (userId != null && !userId.equals(findUserId(access, name))) {
                 throw new InvalidRequestException("The client's user has been deleted");
             }
             permissions = policy.createPermissions(access, name, host);
@@ -96,6 +113,11 @@ public final class ClientSession {
             quotaSelection = ClientQuotas.selectQuotas(access, requireUserName(), clientId);
         }
         return quotaSelection;
+    }
+
+    private @Nullable Long findUserId(AccessControl access, String name) {
+        List<ScramCredential> credentials = policy == null ? List.of() : policy.listCredentials(access, name);
+        return credentials.isEmpty() ? null : credentials.getFirst().userId();
     }
 
     private String requireUserName() {
