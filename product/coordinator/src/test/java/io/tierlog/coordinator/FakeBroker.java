@@ -321,6 +321,7 @@ final class FakeBroker implements CoordinatorHost {
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = new MetadataImage(
                 image.clusterId(),
+                image.bucketId(),
                 image.featureLevel(),
                 0,
                 image.position(),

@@ -8,6 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
@@ -15,7 +17,8 @@ import org.pcollections.TreePSet;
 /**
  * The immutable queue of object deletions.
  *
- * @param enabled false from a restore until the operator enables deletion
+ * @param enabled false from a restore until the operator enables deletion. Until then only the aborted uploads and
+ *     replaced pages of the new generation are deleted, which remove no record and would fill the queue
  * @param deletions by id, which is the order of arrival
  * @param abortedObjectIds the aborted uploads in {@code deletions}, which must not be opened again
  */
@@ -36,10 +39,18 @@ public record DeletionQueue(
      */
     public List<PendingDeletion> getDueDeletions(
             long clusterTimeMs, long gracePeriodMs, long secondPassDelayMs, long maxIndex, int maxCount) {
+        return getDueDeletions(clusterTimeMs, gracePeriodMs, secondPassDelayMs, maxIndex, maxCount, _ -> false);
+    }
+
+    /** Like the method above, without the deletions that satisfy {@code isWithheld}. */
+    public List<PendingDeletion> getDueDeletions(
+            long clusterTimeMs,
+            long gracePeriodMs,
+            long secondPassDelayMs,
+            long maxIndex,
+            int maxCount,
+            Predicate<PendingDeletion> isWithheld) {
         List<PendingDeletion> dueDeletions = new ArrayList<>();
-        if (!enabled) {
-            return dueDeletions;
-        }
         Set<UUID> neededPageIds = new HashSet<>();
         for (PendingDeletion deletion : deletions.values()) {
             if (dueDeletions.size() >= maxCount || deletion.queuedIndex() > maxIndex) {
@@ -51,7 +62,10 @@ public record DeletionQueue(
             boolean isNeeded = deletion.target() instanceof SingleObject(OpenUpload object)
                     && neededPageIds.contains(object.objectId());
             long delayMs = deletion.reason() == Reason.ABORTED_SECOND_PASS ? secondPassDelayMs : gracePeriodMs;
-            if (!isNeeded && clusterTimeMs - deletion.queuedTimeMs() >= delayMs) {
+            if (!isNeeded
+                    && isPermitted(deletion)
+                    && !isWithheld.test(deletion)
+                    && clusterTimeMs - deletion.queuedTimeMs() >= delayMs) {
                 dueDeletions.add(deletion);
             }
         }
@@ -77,8 +91,46 @@ public record DeletionQueue(
                 abortedId == null ? abortedObjectIds : abortedObjectIds.minus(abortedId));
     }
 
+    /** Returns the disabled queue of a new generation, whose metadata log starts again below every index. */
+    public DeletionQueue restoreQueue() {
+        DeletionQueue queue = EMPTY.withEnabled(false);
+        for (PendingDeletion deletion : deletions.values()) {
+            queue = queue.addDeletion(new PendingDeletion(
+                    deletion.deletionId(),
+                    deletion.partitionId(),
+                    deletion.target(),
+                    deletion.reason(),
+                    deletion.queuedTimeMs(),
+                    MetadataPosition.NONE.index()));
+        }
+        return queue;
+    }
+
+    /** Returns this queue without the aborted uploads of {@code segments}. */
+    DeletionQueue cancelAborts(List<RemoteSegment> segments) {
+        Set<UUID> objectIds = segments.stream()
+                .map(RemoteSegment::segmentId)
+                .filter(abortedObjectIds::contains)
+                .collect(Collectors.toSet());
+        DeletionQueue queue = this;
+        if (!objectIds.isEmpty()) {
+            for (PendingDeletion deletion : deletions.values()) {
+                if (objectIds.contains(getAbortedObjectId(deletion))) {
+                    queue = queue.removeDeletion(deletion);
+                }
+            }
+        }
+        return queue;
+    }
+
     public DeletionQueue withEnabled(boolean isEnabled) {
         return new DeletionQueue(isEnabled, nextDeletionId, deletions, abortedObjectIds);
+    }
+
+    private boolean isPermitted(PendingDeletion deletion) {
+        return enabled
+                || (deletion.queuedIndex() > MetadataPosition.NONE.index()
+                        && (deletion.reason().isAborted() || deletion.reason() == Reason.PAGE_REPLACED));
     }
 
     private static @Nullable UUID getAbortedObjectId(PendingDeletion deletion) {

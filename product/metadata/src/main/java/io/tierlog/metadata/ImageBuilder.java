@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** Applies the records of one entry. All collections are persistent, so a change copies only its path. */
@@ -17,6 +18,7 @@ final class ImageBuilder {
     private final MetadataPosition position;
     private final int generation;
     private UUID clusterId;
+    private @Nullable UUID bucketId;
     private int featureLevel;
     private long clusterTimeMs;
     private TreePMap<Integer, BrokerRegistration> brokers;
@@ -31,6 +33,7 @@ final class ImageBuilder {
         this.position = position;
         generation = image.generation();
         clusterId = image.clusterId();
+        bucketId = image.bucketId();
         featureLevel = image.featureLevel();
         clusterTimeMs = image.clusterTimeMs();
         brokers = image.brokers();
@@ -45,6 +48,7 @@ final class ImageBuilder {
     MetadataImage buildImage() {
         return new MetadataImage(
                 clusterId,
+                bucketId,
                 featureLevel,
                 generation,
                 position,
@@ -64,6 +68,7 @@ final class ImageBuilder {
                 clusterId = formatted.clusterId();
                 clusterTimeMs = formatted.clusterTimeMs();
             }
+            case MetadataRecord.BucketIdentified identified -> bucketId = identified.bucketId();
             case MetadataRecord.FeatureLevelRaised(int level) -> featureLevel = level;
             case MetadataRecord.ClusterTimeAdvanced advanced ->
                 clusterTimeMs = Math.max(clusterTimeMs, advanced.clusterTimeMs());
@@ -84,6 +89,12 @@ final class ImageBuilder {
                         log -> log.abortUploads(upload -> upload.objectId().equals(aborted.objectId())));
             case MetadataRecord.SegmentCommitted committed ->
                 changeRemoteLog(committed.partitionId(), log -> log.commitSegment(committed.segment()));
+            case MetadataRecord.SegmentsDetached(PartitionId partitionId, List<RemoteSegment> segments) -> {
+                changeRemoteLog(partitionId, log -> log.addDetachedSegments(segments));
+                deletionQueue = deletionQueue.cancelAborts(segments);
+            }
+            case MetadataRecord.OffsetsReserved reserved ->
+                changeRemoteLog(reserved.partitionId(), log -> log.reserveOffsets(reserved.endOffset()));
             case MetadataRecord.PageCommitted committed ->
                 changeRemoteLog(
                         committed.partitionId(), log -> log.commitPage(committed.page(), committed.replacesLastPage()));

@@ -14,6 +14,7 @@ import org.pcollections.TreePMap;
  * The immutable state that the metadata log builds up to {@code position}. Any thread may read it. An unchanged map,
  * topic or partition keeps its object identity from one image to the next, so readers find changes by comparing references.
  *
+ * @param bucketId names the marker object that identifies the cluster's bucket; null until this generation has one
  * @param featureLevel the version of the formats that nodes may write; see {@link FeatureLevels}
  * @param generation increases with each restore from the bucket
  * @param clusterTimeMs the time by which retention measures age; it never decreases
@@ -21,6 +22,7 @@ import org.pcollections.TreePMap;
  */
 public record MetadataImage(
         UUID clusterId,
+        @Nullable UUID bucketId,
         int featureLevel,
         int generation,
         MetadataPosition position,
@@ -36,6 +38,7 @@ public record MetadataImage(
     /** The state before the first entry. */
     public static final MetadataImage EMPTY = new MetadataImage(
             new UUID(0, 0),
+            null,
             FeatureLevels.FIRST_LEVEL,
             0,
             MetadataPosition.NONE,

@@ -7,6 +7,9 @@ public final class MetadataLimits {
     public static final int MAX_OPEN_UPLOADS_PER_PARTITION = 64;
     /** With this many entries outside pages, a partition begins no segment upload until it has committed a page. */
     public static final int MAX_RECENT_SEGMENTS_PER_PARTITION = 4096;
+    /** With this many queued deletions while deletion is off, no further record is removed. */
+    public static final int MAX_DISABLED_DELETION_COUNT = 50_000;
+
     /** The limit for credentials, for ACL bindings and for quota entities, each. */
     public static final int MAX_ACCESS_CONTROL_ENTRIES = 200_000;
 

@@ -25,6 +25,9 @@ public sealed interface MetadataRecord {
 
     record ClusterTimeAdvanced(long clusterTimeMs) implements MetadataRecord {}
 
+    /** Sets {@link MetadataImage#bucketId}, after its marker object is in the bucket. */
+    record BucketIdentified(UUID bucketId) implements MetadataRecord {}
+
     record ProducerIdsAllocated(long nextProducerId) implements MetadataRecord {}
 
     /** A new registration, or a new status of the current one. */
@@ -50,6 +53,12 @@ public sealed interface MetadataRecord {
 
     /** Extends the remote chain, and aborts the open segment uploads that start below its new end. */
     record SegmentCommitted(PartitionId partitionId, RemoteSegment segment) implements MetadataRecord {}
+
+    /** Adds to {@link RemoteLog#detachedSegments}, and cancels the deletion of those that were aborted. */
+    record SegmentsDetached(PartitionId partitionId, List<RemoteSegment> segments) implements MetadataRecord {}
+
+    /** Sets {@link RemoteLog#reservedEndOffset}. */
+    record OffsetsReserved(PartitionId partitionId, long endOffset) implements MetadataRecord {}
 
     /** Replaces the recent entries below the page's end offset, and with {@code replacesLastPage} the last page too. */
     record PageCommitted(PartitionId partitionId, PageReference page, boolean replacesLastPage)

@@ -3,6 +3,7 @@ package io.tierlog.metadata;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.AddedField;
 import java.util.List;
 
 /**
@@ -14,6 +15,9 @@ import java.util.List;
  * @param epochs where the records of each epoch start; it has no epoch without records, and keeps its last entry even
  *     when every record has expired
  * @param gaps offsets that {@code partition recover} skipped
+ * @param detachedSegments uncommitted objects at or above {@code endOffset}, by start offset, that a restore or a
+ *     recovery found; they are committed only if no replica can upload their offsets again
+ * @param reservedEndOffset the exclusive limit of the offsets that leaders may assign, or {@link #NO_RESERVATION}
  */
 public record RemoteLog(
         long logStartOffset,
@@ -22,8 +26,35 @@ public record RemoteLog(
         List<RemoteSegment> segments,
         List<EpochStart> epochs,
         List<OffsetRange> gaps,
-        List<OpenUpload> openUploads) {
+        List<OpenUpload> openUploads,
+        @AddedField List<RemoteSegment> detachedSegments,
+        @AddedField long reservedEndOffset) {
+    /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
+    public static final long NO_RESERVATION = 0;
+
+    /** The smallest reservation, and the smallest gap. */
+    public static final long MIN_RESERVED_OFFSET_COUNT = 1L << 24;
+
     public static final RemoteLog EMPTY = new RemoteLog(0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
+
+    /** Creates a chain without detached segments and without a reservation. */
+    public RemoteLog(
+            long logStartOffset,
+            long endOffset,
+            List<PageReference> pages,
+            List<RemoteSegment> segments,
+            List<EpochStart> epochs,
+            List<OffsetRange> gaps,
+            List<OpenUpload> openUploads) {
+        this(logStartOffset, endOffset, pages, segments, epochs, gaps, openUploads, List.of(), NO_RESERVATION);
+    }
+
+    /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */
+    public long computeOffsetCeiling() {
+        return reservedEndOffset == NO_RESERVATION
+                ? Math.addExact(endOffset, PartitionState.OFFSET_CEILING_DISTANCE)
+                : reservedEndOffset;
+    }
 
     /** Returns the position of a log that ends where this chain ends. */
     public LogPosition getEndPosition() {

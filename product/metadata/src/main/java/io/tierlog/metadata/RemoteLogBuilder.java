@@ -7,6 +7,7 @@ import io.tierlog.metadata.PendingDeletion.Reason;
 import io.tierlog.metadata.PendingDeletion.SingleObject;
 import io.tierlog.metadata.PendingDeletion.Target;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -22,6 +23,8 @@ final class RemoteLogBuilder {
     private List<EpochStart> epochs;
     private List<OffsetRange> gaps;
     private List<OpenUpload> openUploads;
+    private List<RemoteSegment> detachedSegments;
+    private long reservedEndOffset;
 
     RemoteLogBuilder(RemoteLog log, BiConsumer<Target, Reason> deletionSink) {
         this.deletionSink = deletionSink;
@@ -32,10 +35,32 @@ final class RemoteLogBuilder {
         epochs = log.epochs();
         gaps = log.gaps();
         openUploads = log.openUploads();
+        detachedSegments = log.detachedSegments();
+        reservedEndOffset = log.reservedEndOffset();
     }
 
     RemoteLog buildRemoteLog() {
-        return new RemoteLog(logStartOffset, endOffset, pages, segments, epochs, gaps, openUploads);
+        return new RemoteLog(
+                logStartOffset,
+                endOffset,
+                pages,
+                segments,
+                epochs,
+                gaps,
+                openUploads,
+                removeElements(detachedSegments, segment -> segment.startOffset() < endOffset),
+                reservedEndOffset);
+    }
+
+    void addDetachedSegments(List<RemoteSegment> addedSegments) {
+        detachedSegments = Stream.concat(detachedSegments.stream(), addedSegments.stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(RemoteSegment::startOffset))
+                .toList();
+    }
+
+    void reserveOffsets(long newReservedEndOffset) {
+        reservedEndOffset = newReservedEndOffset;
     }
 
     void beginUpload(OpenUpload upload) {
@@ -92,11 +117,14 @@ final class RemoteLogBuilder {
         requireChainEnd(gap.startOffset());
         gaps = appendElement(gaps, gap);
         endOffset = gap.endOffset();
+        reservedEndOffset = RemoteLog.NO_RESERVATION;
     }
 
     void deleteAllObjects() {
         abortUploads(_ -> true);
         removeEntriesBelow(Long.MAX_VALUE, Reason.TOPIC_DELETED);
+        detachedSegments.forEach(
+                segment -> deletionSink.accept(new SingleObject(segment.toUpload()), Reason.TOPIC_DELETED));
     }
 
     /** Removes what lies wholly below {@code offset}. Page entries up to {@code logStartOffset} were queued before. */

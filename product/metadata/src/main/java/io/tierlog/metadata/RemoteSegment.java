@@ -24,6 +24,31 @@ public record RemoteSegment(
         long objectSizeBytes,
         int footerSizeBytes,
         long commitTimeMs) {
+    /**
+     * Returns the entry of an object that is missing or whose footer is unreadable. It keeps the offsets from the start of
+     * {@code object} up to {@code endOffset} in the chain, so that reads of them wait and are not skipped: its footer of one
+     * byte fails every check.
+     */
+    public static RemoteSegment createPlaceholder(OpenUpload object, long endOffset, int dataEpoch, long maxTimestamp) {
+        return new RemoteSegment(
+                object.objectId(),
+                object.uploaderEpoch(),
+                object.startOffset(),
+                endOffset,
+                dataEpoch,
+                0,
+                maxTimestamp,
+                0,
+                1,
+                1,
+                0);
+    }
+
+    /** Returns whether the footer of the object is known, which is false only for {@link #createPlaceholder}. */
+    public boolean hasFooter() {
+        return footerSizeBytes > 1;
+    }
+
     /** Returns the fields that determine the object's key. */
     public OpenUpload toUpload() {
         return new OpenUpload(OpenUpload.Kind.SEGMENT, segmentId, uploaderEpoch, startOffset);

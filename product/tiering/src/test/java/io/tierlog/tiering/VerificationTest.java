@@ -138,6 +138,7 @@ class VerificationTest {
                 List.of(new Partition(topic.partitions().getFirst().state(), brokenLog)));
         imageSource = () -> new MetadataImage(
                 image.clusterId(),
+                image.bucketId(),
                 image.featureLevel(),
                 0,
                 image.position(),

@@ -87,6 +87,7 @@ final class SyntheticCatalog {
                 .toList();
         return new MetadataImage(
                 clusterId,
+                null,
                 image.featureLevel(),
                 image.generation(),
                 MetadataPosition.NONE,

@@ -18,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
 /** The stored form of a {@link MetadataImage}: plain lists, without the indexes that are derived from them. */
 record Snapshot(
         UUID clusterId,
+        @AddedField @Nullable UUID bucketId,
         @AddedField int featureLevel,
         int generation,
         MetadataPosition position,
@@ -46,6 +48,7 @@ record Snapshot(
         AccessControl access = image.accessControl();
         return new Snapshot(
                 image.clusterId(),
+                image.bucketId(),
                 image.featureLevel(),
                 image.generation(),
                 image.position(),
@@ -77,6 +80,7 @@ record Snapshot(
         }
         return new MetadataImage(
                 clusterId,
+                bucketId,
                 Math.max(featureLevel, FeatureLevels.FIRST_LEVEL),
                 generation,
                 position,

@@ -1,10 +1,14 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DeletionQueue;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
@@ -27,6 +31,7 @@ public final class EntryBuilder {
     private final ReplicaSetDecisions replicaSets;
     private final RecoveryDecisions recovery;
     private final UploadDecisions uploads;
+    private final DetachedSegments detachedSegments;
     private final TopicDecisions topics;
     private final AccessDecisions access;
 
@@ -37,6 +42,7 @@ public final class EntryBuilder {
         replicaSets = new ReplicaSetDecisions(entry, elections);
         recovery = new RecoveryDecisions(entry, elections);
         uploads = new UploadDecisions(entry);
+        detachedSegments = new DetachedSegments(entry, uploads);
         topics = new TopicDecisions(entry);
         access = new AccessDecisions(entry);
     }
@@ -59,6 +65,9 @@ public final class EntryBuilder {
     @SuppressWarnings("unchecked") // Each case returns the result type that its request declares.
     public <R> R decideRequest(ControllerRequest<R> request) {
         requireFormat();
+        if (request instanceof ControllerRequest.AdvanceLogStart || request instanceof ControllerRequest.DeleteTopic) {
+            requireDeletionCapacity();
+        }
         return (R) dispatchRequest(request);
     }
 
@@ -122,6 +131,18 @@ public final class EntryBuilder {
         }
     }
 
+    /** Records the id of the marker object that this controller has written, unless the bucket is identified already. */
+    public void identifyBucket(UUID bucketId) {
+        if (getImage().bucketId() == null) {
+            entry.addRecord(new MetadataRecord.BucketIdentified(bucketId));
+        }
+    }
+
+    /** Keeps the verified objects of aborted uploads for the recovery of their partition. */
+    public void keepAbortedSegments(PartitionId partitionId, List<RemoteSegment> segments) {
+        detachedSegments.keepAbortedSegments(partitionId, segments);
+    }
+
     /** Resumes the recovered partitions whose gaps are in the bucket, in the snapshot at {@code snapshotIndex}. */
     public void confirmSnapshot(long snapshotIndex) {
         recovery.confirmSnapshot(snapshotIndex);
@@ -138,7 +159,9 @@ public final class EntryBuilder {
             case ControllerRequest.RecoverPartition recover -> {
                 return recovery.recoverPartition(recover.partitionId());
             }
-            case ControllerRequest.ReadBarrier _ -> {}
+            case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
+            case ControllerRequest.AttachSegments attach -> detachedSegments.attachEvictedSegments(attach);
+            case ControllerRequest.ReserveOffsets reserve -> OffsetReservations.reserveOffsets(entry, reserve);
             case ControllerRequest.AlterPartition alter -> replicaSets.alterPartition(alter);
             case ControllerRequest.ReassignPartition reassign ->
                 replicaSets.reassignPartition(reassign.partitionId(), reassign.targetReplicas());
@@ -172,6 +195,16 @@ public final class EntryBuilder {
         long firstId = getImage().nextProducerId();
         entry.addRecord(new MetadataRecord.ProducerIdsAllocated(firstId + PRODUCER_ID_BLOCK_SIZE));
         return new ProducerIdBlock(firstId, PRODUCER_ID_BLOCK_SIZE);
+    }
+
+    private void requireDeletionCapacity() {
+        DeletionQueue queue = getImage().deletionQueue();
+        if (!queue.enabled() && queue.deletions().size() >= MetadataLimits.MAX_DISABLED_DELETION_COUNT) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "Object deletion is off since the restore, and the limit of %d queued deletions is reached; run 'tierlog enable-deletion'"
+                            .formatted(MetadataLimits.MAX_DISABLED_DELETION_COUNT));
+        }
     }
 
     private void requireFormat() {

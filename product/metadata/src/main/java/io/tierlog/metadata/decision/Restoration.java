@@ -2,7 +2,6 @@ package io.tierlog.metadata.decision;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
-import io.tierlog.metadata.DeletionQueue;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
@@ -33,10 +32,10 @@ public final class Restoration {
 
     /**
      * Returns the first image of {@code generation}. No partition has a leader, and its replicas count as
-     * restarted. Open uploads and queued deletions are dropped, since their objects may have been
-     * committed or adopted since; deletion is off.
+     * restarted. Open uploads are dropped, since their objects may have been committed since. Deletion is off.
      *
-     * @param foundSegments verified segment objects from the bucket, in any order; those that continue a chain extend it
+     * @param foundSegments segment objects from the bucket, in any order; those that continue a chain extend it, and
+     *     the others become {@link RemoteLog#detachedSegments}
      */
     public static MetadataImage createFirstImage(
             MetadataImage snapshot, int generation, Map<PartitionId, List<RemoteSegment>> foundSegments) {
@@ -46,6 +45,7 @@ public final class Restoration {
         }
         MetadataImage image = new MetadataImage(
                 snapshot.clusterId(),
+                null,
                 snapshot.featureLevel(),
                 generation,
                 MetadataPosition.NONE,
@@ -56,7 +56,7 @@ public final class Restoration {
                         .collect(TreePMap.toTreePMap(Topic::topicId, topic -> restoreTopic(topic, generation))),
                 snapshot.topicIdsByName(),
                 (long) generation << PRODUCER_ID_COUNTER_BITS,
-                DeletionQueue.EMPTY.withEnabled(false),
+                snapshot.deletionQueue().restoreQueue(),
                 TreePMap.empty(),
                 snapshot.accessControl());
         for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
@@ -151,6 +151,9 @@ public final class Restoration {
                                 partitionId, segment.withCommitTime(image.clusterTimeMs()))));
             }
         }
-        return image;
+        return image.getPartition(partitionId) == null
+                ? image
+                : image.applyEntry(
+                        image.position(), List.of(new MetadataRecord.SegmentsDetached(partitionId, segments)));
     }
 }

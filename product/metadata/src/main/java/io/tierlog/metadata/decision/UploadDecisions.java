@@ -112,7 +112,7 @@ final class UploadDecisions {
      * With the time of the last tick, the next tick would count time from before the commit as the segment's age. The
      * times never decrease along a chain, because a page expires by the time of its last entry.
      */
-    private long computeCommitTimeMs(RemoteLog log) {
+    long computeCommitTimeMs(RemoteLog log) {
         long timeMs = Math.max(
                 entry.getImage().clusterTimeMs(),
                 entry.getInputs().currentTimeMs().getAsLong());

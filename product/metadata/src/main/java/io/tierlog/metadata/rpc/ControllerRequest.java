@@ -89,6 +89,23 @@ public sealed interface ControllerRequest<R> {
     record AdvanceLogStart(PartitionId partitionId, int leaderEpoch, long logStartOffset, long expiredPageBytes)
             implements ControllerRequest<Done> {}
 
+    /**
+     * States that the leader's log starts at {@code localStartOffset}, above the remote end offset. The offsets between
+     * them were committed and evicted before a restore, so their detached segments, or placeholders, join the chain.
+     */
+    record AttachSegments(PartitionId partitionId, int leaderEpoch, long localStartOffset)
+            implements ControllerRequest<Done> {}
+
+    /**
+     * Raises {@link RemoteLog#reservedEndOffset}. If the partition has no reservation, the leader assigns no offset at or
+     * above {@code endOffset} from the moment that it sends this request.
+     */
+    record ReserveOffsets(PartitionId partitionId, int leaderEpoch, long endOffset)
+            implements ControllerRequest<Done> {}
+
+    /** Changes nothing. It succeeds once the snapshots in the bucket have every change that a restore needs. */
+    record ConfirmSnapshot() implements ControllerRequest<Done> {}
+
     record AllocateProducerIds() implements ControllerRequest<ProducerIdBlock> {}
 
     /** Creates a topic. A count or factor of -1 selects the default; {@code assignments} is empty unless explicit. */

@@ -167,7 +167,10 @@ class RemoteChainTest {
 
         assertThat(getLog().segments()).extracting(RemoteSegment::endOffset).containsExactly(20L, 30L);
         assertThat(getLog().openUploads()).isEmpty();
-        assertThat(cluster.image.deletionQueue().deletions()).isEmpty();
+        assertThat(getLog().detachedSegments()).containsExactly(found.getFirst());
+        assertThat(cluster.image.deletionQueue().deletions().values())
+                .extracting(PendingDeletion::reason)
+                .containsExactly(PendingDeletion.Reason.EXPIRED);
         assertThat(cluster.image.deletionQueue().enabled()).isFalse();
         assertThat(cluster.getState(partition).fullyUploaded()).isFalse();
         assertThat(cluster.sendRequest(new AllocateProducerIds()).firstId()).isEqualTo(oldProducerId + (1L << 48));

@@ -1,0 +1,115 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when {@link RemoteLog#detachedSegments} join the chain. A hole below them is usually an upload that was in
+ * flight, which a replica repeats. They are therefore attached only when it is known that no replica will.
+ */
+final class DetachedSegments {
+    private final PendingEntry entry;
+    private final UploadDecisions uploads;
+
+    DetachedSegments(PendingEntry entry, UploadDecisions uploads) {
+        this.entry = entry;
+        this.uploads = uploads;
+    }
+
+    void attachEvictedSegments(ControllerRequest.AttachSegments request) {
+        PartitionId partitionId = request.partitionId();
+        RemoteLog log =
+                entry.requireLeaderEpoch(partitionId, request.leaderEpoch()).remoteLog();
+        while (log.endOffset() < request.localStartOffset()) {
+            RemoteSegment next = findNextSegment(log);
+            commitSegment(
+                    partitionId,
+                    next != null && next.startOffset() == log.endOffset()
+                            ? next
+                            : createPlaceholder(log, next, request));
+            log = getRemoteLog(partitionId);
+        }
+    }
+
+    /** Commits the detached segments that continue the chain without a hole. */
+    void attachContiguousSegments(PartitionId partitionId) {
+        RemoteSegment next;
+        while ((next = findNextSegment(getRemoteLog(partitionId))) != null
+                && next.startOffset() == getRemoteLog(partitionId).endOffset()) {
+            commitSegment(partitionId, next);
+        }
+    }
+
+    /** Commits every readable detached segment, and records the holes between them as gaps. Only a recovery may do this. */
+    void attachAllSegments(PartitionId partitionId) {
+        RemoteSegment next;
+        while ((next = findNextSegment(getRemoteLog(partitionId))) != null) {
+            long endOffset = getRemoteLog(partitionId).endOffset();
+            if (endOffset < next.startOffset()) {
+                entry.addRecord(
+                        new MetadataRecord.GapRecorded(partitionId, new OffsetRange(endOffset, next.startOffset())));
+            }
+            commitSegment(partitionId, next);
+        }
+    }
+
+    void keepAbortedSegments(PartitionId partitionId, List<RemoteSegment> segments) {
+        Set<OpenUpload> uploadsToKeep = Set.copyOf(AbortedUploads.listWithheldUploads(entry.getImage(), partitionId));
+        List<RemoteSegment> keptSegments = segments.stream()
+                .filter(segment -> uploadsToKeep.contains(segment.toUpload()))
+                .toList();
+        if (!keptSegments.isEmpty()) {
+            entry.addRecord(new MetadataRecord.SegmentsDetached(partitionId, keptSegments));
+        }
+    }
+
+    private RemoteLog getRemoteLog(PartitionId partitionId) {
+        return entry.requirePartition(partitionId).remoteLog();
+    }
+
+    private void commitSegment(PartitionId partitionId, RemoteSegment segment) {
+        long commitTimeMs = uploads.computeCommitTimeMs(getRemoteLog(partitionId));
+        entry.addRecord(new MetadataRecord.SegmentCommitted(partitionId, segment.withCommitTime(commitTimeMs)));
+    }
+
+    private static @Nullable RemoteSegment findNextSegment(RemoteLog log) {
+        return log.detachedSegments().stream()
+                .filter(segment -> segment.hasFooter()
+                        && segment.dataEpoch() >= log.getEndPosition().epoch())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The placeholder names the damaged object if there is one. It ends at the next object, damaged or not. */
+    private RemoteSegment createPlaceholder(
+            RemoteLog log, @Nullable RemoteSegment next, ControllerRequest.AttachSegments request) {
+        RandomGenerator random = entry.getInputs().random();
+        OpenUpload object = log.detachedSegments().stream()
+                .filter(segment -> segment.startOffset() == log.endOffset())
+                .map(RemoteSegment::toUpload)
+                .findFirst()
+                .orElseGet(() -> new OpenUpload(
+                        OpenUpload.Kind.SEGMENT,
+                        new UUID(random.nextLong(), random.nextLong()),
+                        request.leaderEpoch(),
+                        log.endOffset()));
+        long endOffset = log.detachedSegments().stream()
+                .mapToLong(RemoteSegment::startOffset)
+                .filter(offset -> offset > log.endOffset())
+                .reduce(request.localStartOffset(), Math::min);
+        // The timestamps are unknown. With this value, only a search that would end in the next segment waits here.
+        long maxTimestamp = next == null ? -1 : Math.max(-1, next.maxTimestamp() - 1);
+        return RemoteSegment.createPlaceholder(
+                object, endOffset, Math.max(0, log.getEndPosition().epoch()), maxTimestamp);
+    }
+}
