@@ -11,9 +11,11 @@ import java.nio.file.Path;
 final class ChannelFile implements DiskFile {
     private final Path path;
     private final FileChannel channel;
+    private final SpaceReserve reserve;
     private final boolean isDirect;
 
-    ChannelFile(Path path, FileChannel channel, Disk.Mode mode) {
+    ChannelFile(Path path, FileChannel channel, Disk.Mode mode, SpaceReserve reserve) {
+        this.reserve = reserve;
         this.path = path;
         this.channel = channel;
         this.isDirect = mode.isDirect();
@@ -39,7 +41,8 @@ final class ChannelFile implements DiskFile {
         checkAlignment(source, position);
         long nextPosition = position;
         while (source.hasRemaining()) {
-            nextPosition += channel.write(source, nextPosition);
+            long writePosition = nextPosition;
+            nextPosition += reserve.runWithSpace(() -> channel.write(source, writePosition));
         }
     }
 

@@ -36,6 +36,17 @@ public final class FileSystemDisk implements Disk {
     /** Probed once, because a node keeps its files on one file system. */
     private volatile @Nullable Boolean hasCompatibleBlockSize;
 
+    private final SpaceReserve reserve;
+
+    /** Creates a disk on which a lack of space is an error. */
+    public FileSystemDisk() {
+        this(new SpaceReserve(null));
+    }
+
+    FileSystemDisk(SpaceReserve reserve) {
+        this.reserve = reserve;
+    }
+
     @Override
     public DiskFile openFile(Path path, Mode mode) throws IOException {
         Set<OpenOption> options = new HashSet<>(List.of(StandardOpenOption.READ));
@@ -48,18 +59,19 @@ public final class FileSystemDisk implements Disk {
         if (mode.isDirect() && hasCompatibleBlockSize(path)) {
             try {
                 options.add(DIRECT);
-                return new ChannelFile(path, FileChannel.open(path, options), mode);
+                return new ChannelFile(
+                        path, reserve.runWithSpace(() -> FileChannel.open(path, options)), mode, reserve);
             } catch (FileSystemException | UnsupportedOperationException _) {
                 // A cause other than O_DIRECT recurs below.
                 options.remove(DIRECT);
             }
         }
-        return new ChannelFile(path, FileChannel.open(path, options), mode);
+        return new ChannelFile(path, reserve.runWithSpace(() -> FileChannel.open(path, options)), mode, reserve);
     }
 
     @Override
     public void createDirectories(Path directory) throws IOException {
-        Files.createDirectories(directory);
+        reserve.runWithSpace(() -> Files.createDirectories(directory));
     }
 
     @Override
@@ -98,7 +110,7 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public void rename(Path source, Path target) throws IOException {
-        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        reserve.runWithSpace(() -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
     }
 
     @Override

@@ -76,7 +76,7 @@ final class NativeBuffers {
         }
     }
 
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }

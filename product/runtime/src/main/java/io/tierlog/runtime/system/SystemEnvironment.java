@@ -10,8 +10,10 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.security.TlsIdentitySource;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,10 +23,13 @@ public final class SystemEnvironment implements AutoCloseable {
     private static final int FATAL_ERROR_EXIT_CODE = 1;
 
     private final NodeSecurity security;
+    private final SpaceReserve spaceReserve;
     private final SystemThreads threads;
     private final NodeEnvironment environment;
 
-    private SystemEnvironment(NodeSecurity security, Consumer<Throwable> fatalErrorHandler) {
+    private SystemEnvironment(
+            NodeSecurity security, @Nullable Path dataDirectory, Consumer<Throwable> fatalErrorHandler) {
+        this.spaceReserve = new SpaceReserve(dataDirectory);
         this.security = security;
         // Sampling records stack traces on the data path. Netty's property turns it on for diagnosis.
         if (System.getProperty("io.netty.leakDetection.level") == null) {
@@ -39,7 +44,7 @@ public final class SystemEnvironment implements AutoCloseable {
                 new SystemClock(),
                 new SecureRandom(),
                 threads,
-                new FileSystemDisk(),
+                new FileSystemDisk(spaceReserve),
                 new TcpNetwork(threads, allocator, security),
                 allocator,
                 metrics,
@@ -53,13 +58,14 @@ public final class SystemEnvironment implements AutoCloseable {
 
     /** Like {@link #create()}, with a network that authenticates to other nodes. */
     public static SystemEnvironment create(NodeSecurity security) {
-        return new SystemEnvironment(security, SystemEnvironment::haltProcess);
+        return new SystemEnvironment(security, null, SystemEnvironment::haltProcess);
     }
 
     /** Creates the environment of a node process, or throws {@link ConfigException} if its security settings are unusable. */
     public static SystemEnvironment createForNode(NodeConfig config) throws IOException {
         NodeSecurity.requireSafeListenAddress(config);
-        SystemEnvironment system = create(NodeSecurity.load(config.security()));
+        SystemEnvironment system = new SystemEnvironment(
+                NodeSecurity.load(config.security()), config.dataDirectory(), SystemEnvironment::haltProcess);
         TlsIdentitySource tls = system.security.tls();
         if (tls != null) {
             tls.startReloading(system.threads, system.environment.metrics());
@@ -69,11 +75,15 @@ public final class SystemEnvironment implements AutoCloseable {
 
     /** Creates an environment with another reaction to fatal errors, for a node that shares its JVM. */
     public static SystemEnvironment create(Consumer<Throwable> fatalErrorHandler) {
-        return new SystemEnvironment(NodeSecurity.DISABLED, fatalErrorHandler);
+        return new SystemEnvironment(NodeSecurity.DISABLED, null, fatalErrorHandler);
     }
 
     public NodeSecurity getSecurity() {
         return security;
+    }
+
+    public SpaceReserve getSpaceReserve() {
+        return spaceReserve;
     }
 
     public NodeEnvironment getEnvironment() {
@@ -86,6 +96,7 @@ public final class SystemEnvironment implements AutoCloseable {
      */
     @Override
     public void close() {
+        spaceReserve.close();
         threads.stopThreads();
     }
 

@@ -11,6 +11,7 @@ import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.systemtests.harness.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,6 +140,19 @@ final class ClusterView {
             sum += getMetric(broker, name);
         }
         return sum;
+    }
+
+    long measureDataBytes(NodeName broker) {
+        return measureBytes(
+                cluster.getDirectory().getNode(broker).getDataDirectory().toFile());
+    }
+
+    /** Returns the size of a file or directory tree. A file that disappears meanwhile counts as empty. */
+    private static long measureBytes(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(ClusterView::measureBytes).sum();
     }
 
     /** Returns the files of a replica's segments, in offset order. */

@@ -8,7 +8,6 @@ import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
-import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -45,7 +43,9 @@ class DiskPressureScenariosTest extends ScenarioFixture {
         flushAndEvict(TOPIC);
         diskMonitor = traffic.startTask(() -> {
             for (NodeName broker : view.listBrokers()) {
-                assertThat(measureDataBytes(broker)).as("bytes on %s", broker).isLessThanOrEqualTo(CAPACITY_BYTES);
+                assertThat(view.measureDataBytes(broker))
+                        .as("bytes on %s", broker)
+                        .isLessThanOrEqualTo(CAPACITY_BYTES);
                 assertOnlyUploadedRecordsEvicted(broker);
             }
         });
@@ -64,7 +64,7 @@ class DiskPressureScenariosTest extends ScenarioFixture {
         }
         assertThat(errors).contains(Errors.NONE, Errors.KAFKA_STORAGE_ERROR);
         for (NodeName broker : view.listBrokers()) {
-            assertThat(measureDataBytes(broker)).isGreaterThan(CAPACITY_BYTES / 2);
+            assertThat(view.measureDataBytes(broker)).isGreaterThan(CAPACITY_BYTES / 2);
         }
         traffic.readRecords(RecordingClients.createPositions(partitions, remoteEndOffset));
 
@@ -212,20 +212,5 @@ class DiskPressureScenariosTest extends ScenarioFixture {
                     .isLessThanOrEqualTo(
                             states.get(replica.partitionId().index()).remoteEndOffset());
         }
-    }
-
-    private long measureDataBytes(NodeName broker) {
-        return measureBytes(
-                cluster.getDirectory().getNode(broker).getDataDirectory().toFile());
-    }
-
-    /** Returns the size of a file or directory tree. A file that disappears meanwhile counts as empty. */
-    private static long measureBytes(File file) {
-        File[] children = file.listFiles();
-        return children == null
-                ? file.length()
-                : Stream.of(children)
-                        .mapToLong(DiskPressureScenariosTest::measureBytes)
-                        .sum();
     }
 }

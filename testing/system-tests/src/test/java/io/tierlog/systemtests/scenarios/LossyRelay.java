@@ -17,6 +17,7 @@ final class LossyRelay implements Closeable {
     private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
     private final Endpoint server;
     private volatile boolean discardingResponses;
+    private volatile boolean refusing;
 
     LossyRelay(Endpoint server) throws IOException {
         this.server = server;
@@ -39,6 +40,12 @@ final class LossyRelay implements Closeable {
         discardingResponses = false;
     }
 
+    /** Closes the current connections, and while {@code isRefusing} each new one too. */
+    void setRefusing(boolean isRefusing) throws IOException {
+        refusing = isRefusing;
+        resetConnections();
+    }
+
     @Override
     public void close() throws IOException {
         listener.close();
@@ -50,6 +57,10 @@ final class LossyRelay implements Closeable {
             try {
                 Socket clientSocket = listener.accept();
                 sockets.add(clientSocket);
+                if (refusing) {
+                    clientSocket.close();
+                    continue;
+                }
                 Socket serverSocket = new Socket(server.host(), server.port());
                 sockets.add(serverSocket);
                 Thread.ofPlatform().daemon().start(() -> copyBytes(clientSocket, serverSocket, () -> false));
