@@ -6,20 +6,24 @@ import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.storage.LocalStorage;
-import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.scrub.Scrubber;
+import io.tierlog.tiering.upload.ObjectRepair;
+import io.tierlog.tiering.upload.UploadClient;
 import io.tierlog.tiering.upload.UploadResources;
 import io.tierlog.tiering.verify.HistoryVerifier;
+import java.util.function.BooleanSupplier;
 
 /** The tiering of one broker: the workers, budgets and caches that its shards share. Thread-safe. */
 public final class BrokerTiering {
-    private final TieringContext context;
+    private final NodeEnvironment environment;
+    private final StoreHealth health;
     private final LocalStorage storage;
     private final DiskMonitor diskMonitor;
-    private final UploadResources uploadResources;
+    private final PartitionComponents components;
     private final ColdReads coldReads;
     private final HistoryVerifier verifier;
     private final Scrubber scrubber;
@@ -31,24 +35,50 @@ public final class BrokerTiering {
             ControllerClient controller,
             LocalStorage storage) {
         EventLoop loop = environment.threads().createEventLoop("tiering");
-        this.context = new TieringContext(
-                environment,
-                config,
-                store,
-                controller,
-                new BlockCodec(environment.allocator()),
-                new StoreHealth(environment.clock(), environment.metrics()));
+        BlockCodec codec = new BlockCodec(environment.allocator());
+        RetryPolicy retryPolicy = new RetryPolicy(environment.clock(), environment.random(), environment.metrics());
+        this.environment = environment;
+        this.health = new StoreHealth(environment.clock(), environment.metrics());
         this.storage = storage;
-        this.diskMonitor = new DiskMonitor(environment, config, storage, loop);
-        this.uploadResources = new UploadResources(context, diskMonitor::hasUploadPriority);
-        this.coldReads = new ColdReads(context, loop, diskMonitor::hasUploadPriority);
-        this.scrubber = new Scrubber(context, coldReads, uploadResources, diskMonitor::hasUploadPriority);
-        this.verifier = new HistoryVerifier(context, loop, coldReads);
+        this.diskMonitor =
+                new DiskMonitor(environment, config.dataDirectory(), config.localCapacityBytes(), storage, loop);
+        BooleanSupplier hasUploadPriority = diskMonitor::hasUploadPriority;
+        UploadResources uploadResources = new UploadResources(
+                environment,
+                config.uploads(),
+                config.chunkBytes(),
+                codec,
+                config.coldReads().indexCacheBytes() / 2,
+                hasUploadPriority);
+        UploadClient uploadClient = new UploadClient(store, health, controller, retryPolicy, environment::generateId);
+        this.coldReads = new ColdReads(
+                environment, config.coldReads(), config.chunkBytes(), store, health, codec, loop, hasUploadPriority);
+        this.scrubber = new Scrubber(
+                environment,
+                config.scrub(),
+                config.chunkBytes(),
+                health,
+                codec,
+                retryPolicy,
+                coldReads,
+                new ObjectRepair(uploadResources, uploadClient, codec),
+                hasUploadPriority);
+        this.verifier = new HistoryVerifier(store, codec, retryPolicy, loop, coldReads);
+        this.components = new PartitionComponents(
+                controller,
+                health,
+                retryPolicy,
+                coldReads,
+                uploadResources,
+                uploadClient,
+                scrubber,
+                environment.metrics());
     }
 
     /** Returns the tiering of the shard that runs on {@code loop}. */
     public ShardTiering createShardTiering(EventLoop loop) {
-        TieringScheduler shard = new TieringScheduler(context, diskMonitor, uploadResources, coldReads, scrubber, loop);
+        TieringScheduler shard = new TieringScheduler(
+                environment.clock(), environment.metrics(), diskMonitor, coldReads, components, loop);
         scrubber.startShard(loop, shard.getReplicas());
         coldReads.addShardLoop(loop);
         diskMonitor.addPressureListener(() -> loop.execute(shard::evaluateAllReplicas));
@@ -60,7 +90,7 @@ public final class BrokerTiering {
     }
 
     public TieringStatus getStatus() {
-        StoreHealth.Failure failure = context.health().getLastFailure();
+        StoreHealth.Failure failure = health.getLastFailure();
         return new TieringStatus(
                 diskMonitor.getBacklogBytes(),
                 storage.getLogBytes(),
@@ -70,6 +100,6 @@ public final class BrokerTiering {
                 failure == null ? null : failure.message(),
                 failure == null ? -1 : failure.wallClockMs(),
                 failure != null && failure.current(),
-                context.health().getDamagedObjects());
+                health.getDamagedObjects());
     }
 }

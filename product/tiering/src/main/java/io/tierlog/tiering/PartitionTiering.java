@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * loop; futures may complete on any thread.
  *
  * <p>Reads wait for their share of the cold budget and retry while the store or a repair is unavailable. They fail only
- * when the log is closed or the offset has expired; a caller that loses interest cancels the future.
+ * when the log is closed or the offset has expired; a caller ends a read by cancelling its future.
  */
 public interface PartitionTiering {
     /** The value of {@link #getWriteDelayMs} that refuses the write. */

@@ -2,6 +2,7 @@ package io.tierlog.tiering;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteLog;
@@ -14,6 +15,7 @@ import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.pressure.BacklogAge;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.pressure.WriteThrottle;
+import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.read.ReplicaReader;
 import io.tierlog.tiering.retention.LocalEviction;
 import io.tierlog.tiering.retention.RemoteRetention;
@@ -42,6 +44,11 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
 
     private final TieringScheduler shard;
     private final LocalLog log;
+    private final Clock clock;
+    private final EventLoop loop;
+    private final DiskMonitor diskMonitor;
+    private final ColdReads coldReads;
+    private final PartitionComponents components;
     private final PartitionId partitionId;
     private final ReplicaReader reader;
     private final LocalEviction eviction;
@@ -59,15 +66,27 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     private boolean epochMarkerCommitted;
     private boolean closed;
 
-    ScheduledPartitionTiering(TieringScheduler shard, LocalLog log) {
+    ScheduledPartitionTiering(
+            TieringScheduler shard,
+            LocalLog log,
+            Clock clock,
+            EventLoop loop,
+            DiskMonitor diskMonitor,
+            ColdReads coldReads,
+            PartitionComponents components) {
         this.shard = shard;
         this.log = log;
+        this.clock = clock;
+        this.loop = loop;
+        this.diskMonitor = diskMonitor;
+        this.coldReads = coldReads;
+        this.components = components;
         this.partitionId = log.getPartitionId();
-        this.lastEarlyCloseNanos = shard.context.getMonotonicNanos();
+        this.lastEarlyCloseNanos = clock.getMonotonicNanos();
         this.throttle = new WriteThrottle(lastEarlyCloseNanos);
-        this.reader = new ReplicaReader(shard.context, shard.coldReads, this);
-        this.eviction = new LocalEviction(shard.context, shard.coldReads, this, shard.evictedBytes);
-        this.scrubber = new ReplicaScrubber(shard.scrubber, this);
+        this.reader = components.createReader(this);
+        this.eviction = components.createEviction(this);
+        this.scrubber = components.createScrubber(this);
     }
 
     @Override
@@ -81,8 +100,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     public void startLeading(int leaderEpoch) {
         stopLeading();
         leadership = new Leadership(
-                new LeaderUploads(shard.uploadResources, shard.coldReads, this, leaderEpoch),
-                new RemoteRetention(shard.context, shard.coldReads, this, leaderEpoch));
+                components.createUploads(this, leaderEpoch), components.createRetention(this, leaderEpoch));
         requestEvaluation();
     }
 
@@ -152,8 +170,8 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
             shard.refusedWriteCount.add(writeCount);
             return REFUSE_WRITE;
         }
-        int delayMs = throttle.computeDelayMs(
-                diskPressure, computeBacklogShare(), sizeBytes, shard.context.getMonotonicNanos());
+        int delayMs =
+                throttle.computeDelayMs(diskPressure, computeBacklogShare(), sizeBytes, clock.getMonotonicNanos());
         shard.throttledWriteCount.add(delayMs > 0 ? writeCount : 0);
         return delayMs;
     }
@@ -165,7 +183,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
 
     @Override
     public long getBacklogAgeMs() {
-        return backlogAge.computeAgeNanos(shard.context.getMonotonicNanos()) / 1_000_000;
+        return backlogAge.computeAgeNanos(clock.getMonotonicNanos()) / 1_000_000;
     }
 
     @Override
@@ -173,7 +191,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         LocalSegment segment = log.findSegment(offset);
         OffsetLocation.LocalFile file = segment == null ? null : OffsetLocation.LocalFile.describeSegment(segment);
         RemoteChain chain = getChain();
-        return shard.coldReads
+        return coldReads
                 .findEntry(chain, offset)
                 .thenApply(entry -> new OffsetLocation(
                         file,
@@ -184,7 +202,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
 
     @Override
     public CompletableFuture<RetentionPreview> previewRetention(TopicConfig config) {
-        return RetentionPreview.computePreview(shard.coldReads, this, config, this::getBacklogBytes);
+        return RetentionPreview.computePreview(coldReads, this, config, this::getBacklogBytes);
     }
 
     @Override
@@ -205,7 +223,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
 
     @Override
     public EventLoop getEventLoop() {
-        return shard.loop;
+        return loop;
     }
 
     @Override
@@ -251,7 +269,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
 
     void evaluateState() {
         logChanged = false;
-        long nowNanos = shard.context.getMonotonicNanos();
+        long nowNanos = clock.getMonotonicNanos();
         long deadlineMs = eviction.evaluateState();
         reportBacklog(eviction.computeBacklogBytes());
         if (leadership != null) {
@@ -289,7 +307,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
             log.closeSegment();
         } else if (!earlyCloseScheduled) {
             earlyCloseScheduled = true;
-            shard.loop.schedule(remainingNanos, () -> {
+            loop.schedule(remainingNanos, () -> {
                 earlyCloseScheduled = false;
                 requestEvaluation();
             });
@@ -303,11 +321,11 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
 
     /** Returns this replica's backlog relative to the broker's mean, at most 1. */
     private double computeBacklogShare() {
-        return Math.min(1, reportedBacklogBytes / (double) Math.max(1, shard.diskMonitor.computeMeanBacklogBytes()));
+        return Math.min(1, reportedBacklogBytes / (double) Math.max(1, diskMonitor.computeMeanBacklogBytes()));
     }
 
     private void reportBacklog(long backlogBytes) {
-        shard.diskMonitor.changeBacklog(reportedBacklogBytes, backlogBytes);
+        diskMonitor.changeBacklog(reportedBacklogBytes, backlogBytes);
         reportedBacklogBytes = backlogBytes;
     }
 }

@@ -2,15 +2,13 @@ package io.tierlog.tiering;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.storage.LocalLog;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.retention.LocalEviction;
-import io.tierlog.tiering.scrub.Scrubber;
-import io.tierlog.tiering.upload.UploadResources;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,13 +32,11 @@ final class TieringScheduler implements ShardTiering {
 
     private record Deadline(long clusterTimeMs, PartitionId partitionId) {}
 
-    final TieringContext context;
-    final DiskMonitor diskMonitor;
-    final UploadResources uploadResources;
-    final ColdReads coldReads;
-    final Scrubber scrubber;
-    final EventLoop loop;
-    final LongAdder evictedBytes;
+    private final Clock clock;
+    private final DiskMonitor diskMonitor;
+    private final ColdReads coldReads;
+    private final PartitionComponents components;
+    private final EventLoop loop;
     final LongAdder throttledWriteCount;
     final LongAdder refusedWriteCount;
 
@@ -55,21 +51,18 @@ final class TieringScheduler implements ShardTiering {
     private boolean evaluationScheduled;
 
     TieringScheduler(
-            TieringContext context,
+            Clock clock,
+            Metrics metrics,
             DiskMonitor diskMonitor,
-            UploadResources uploadResources,
             ColdReads coldReads,
-            Scrubber scrubber,
+            PartitionComponents components,
             EventLoop loop) {
-        this.scrubber = scrubber;
-        this.context = context;
+        this.clock = clock;
         this.diskMonitor = diskMonitor;
-        this.uploadResources = uploadResources;
+        this.components = components;
         this.coldReads = coldReads;
         this.loop = loop;
-        Metrics metrics = context.environment().metrics();
-        this.evictedBytes = metrics.createCounter(
-                "tiering_evicted_bytes_total", "Bytes of local segments deleted after their upload.");
+
         this.earlyEvictedBytes = metrics.createCounter(
                 "tiering_early_evicted_bytes_total",
                 "Bytes evicted before the end of local retention, for lack of space.");
@@ -81,7 +74,8 @@ final class TieringScheduler implements ShardTiering {
 
     @Override
     public PartitionTiering openTieredLog(LocalLog log) {
-        ScheduledPartitionTiering replica = new ScheduledPartitionTiering(this, log);
+        ScheduledPartitionTiering replica =
+                new ScheduledPartitionTiering(this, log, clock, loop, diskMonitor, coldReads, components);
         replicas.add(replica);
         return replica;
     }

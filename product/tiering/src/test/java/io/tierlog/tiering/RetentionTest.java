@@ -135,6 +135,43 @@ class RetentionTest {
     }
 
     @Test
+    void evictsPastACommittedSegmentWithOtherBoundaries() {
+        TieringFixture fixture = new TieringFixture(9, 1, "local.retention.ms=0");
+        fixture.writeSegments(0, 10, 2, 50);
+        fixture.waitUntilEvicted();
+        TestBroker follower = new TestBroker(fixture, "follower", TieringFixture.TINY_CONFIG);
+
+        for (long offset = 0; offset < 20; offset++) {
+            if (offset == 3 || (offset % 2 == 0 && offset != 4)) {
+                follower.closeSegment(0);
+            }
+            follower.appendBatch(0, fixture.expectedBatches.getFirst().get(offset));
+        }
+        follower.commitLog(0);
+
+        fixture.simulation.runUntil(() -> follower.storage.getLogBytes() == 0, SECOND);
+    }
+
+    @Test
+    void keepsACommittedSegmentOfAnotherEpochThanTheChainHas() {
+        TieringFixture fixture = new TieringFixture(10, 1, "local.retention.ms=0");
+        fixture.writeSegments(0, 3, 1, 50);
+        fixture.waitUntilEvicted();
+        TestBroker follower = new TestBroker(fixture, "follower", TieringFixture.TINY_CONFIG);
+
+        for (long offset = 0; offset < 3; offset++) {
+            ByteBuf batch = fixture.expectedBatches.getFirst().get(offset).copy();
+            RecordBatches.assignPosition(batch, 0, offset, fixture.getLeaderEpoch(0) + 1);
+            follower.appendBatch(0, batch);
+            follower.closeSegment(0);
+        }
+        follower.commitLog(0);
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(follower.logs.getFirst().getStartOffset()).isZero();
+    }
+
+    @Test
     void readsADamagedSegmentFromTheStoreAndEvictsIt() {
         TieringFixture fixture = new TieringFixture(8, 1);
         LocalLog log = fixture.leader.logs.getFirst();

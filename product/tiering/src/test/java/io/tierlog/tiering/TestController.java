@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
 
 /** The real decisions of the controller, behind a connection that delays, reorders and loses messages. */
 final class TestController implements ControllerClient {
@@ -25,7 +26,8 @@ final class TestController implements ControllerClient {
         NONE,
         LOSE_REQUEST,
         LOSE_RESPONSE,
-        APPLY_LATE
+        APPLY_LATE,
+        REFUSE
     }
 
     final List<Consumer<MetadataImage>> imageListeners = new ArrayList<>();
@@ -47,6 +49,13 @@ final class TestController implements ControllerClient {
     public <R> CompletableFuture<R> sendRequest(ControllerRequest<R> request) {
         CompletableFuture<R> response = new CompletableFuture<>();
         Fault fault = faultInjector.apply(request);
+        if (fault == Fault.REFUSE) {
+            simulation.schedule(
+                    Duration.ofMillis(5),
+                    () -> response.completeExceptionally(
+                            new RequestException(Errors.POLICY_VIOLATION, "Refused by the test")));
+            return response;
+        }
         if (fault != Fault.NONE) {
             simulation.schedule(Duration.ofSeconds(1), () -> response.completeExceptionally(new TimeoutException()));
         }

@@ -181,6 +181,24 @@ class UploadTest {
     }
 
     @Test
+    void releasesTheSlotsOfUploadsThatTheControllerRefuses() {
+        TieringFixture fixture = new TieringFixture(1, 4);
+        fixture.controller.faultInjector = request -> request instanceof ControllerRequest.BeginUpload begin
+                        && begin.partitionId().index() < 3
+                ? TestController.Fault.REFUSE
+                : TestController.Fault.NONE;
+        for (int partition = 0; partition < 4; partition++) {
+            fixture.writeSegments(partition, 30, 1, 10);
+        }
+
+        fixture.simulation.runUntil(() -> fixture.getRemoteLog(3).endOffset() == 30, Duration.ofSeconds(30));
+        assertThat(fixture.leader.getMetric("tiering_retried_failures_total")).isPositive();
+
+        fixture.controller.faultInjector = _ -> TestController.Fault.NONE;
+        fixture.waitUntilUploaded();
+    }
+
+    @Test
     void neverUploadsADamagedSegment() {
         fixture.controller.faultInjector = _ -> TestController.Fault.LOSE_REQUEST;
         fixture.writeSegments(0, 1, 3, 100);

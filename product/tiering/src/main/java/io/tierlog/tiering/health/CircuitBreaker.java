@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits one broker's calls to a few probes per second while all of them fail, because a failed HTTP request costs
- * milliseconds of the live path's CPU time. The first success ends the limit. Thread-safe. See {@code
- * journal/store-outage.md}.
+ * milliseconds of the live path's CPU time. The first success ends the limit. Thread-safe.
  */
 final class CircuitBreaker {
     private static final int MIN_FAILURE_COUNT = 16;

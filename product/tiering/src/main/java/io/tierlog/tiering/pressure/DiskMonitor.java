@@ -7,11 +7,12 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.storage.LocalStorage;
-import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.limit.DecayingRate;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,7 +44,8 @@ public final class DiskMonitor {
     private static final double FULL_FRACTION = 0.97;
 
     private final NodeEnvironment environment;
-    private final TieringConfig config;
+    private final Path dataDirectory;
+    private final OptionalLong localCapacityBytes;
     private final LocalStorage storage;
     private final EventLoop loop;
     private final Worker worker;
@@ -60,9 +62,15 @@ public final class DiskMonitor {
     private boolean refusalLogged;
 
     /** Starts to poll the file system from {@code loop}. */
-    public DiskMonitor(NodeEnvironment environment, TieringConfig config, LocalStorage storage, EventLoop loop) {
+    public DiskMonitor(
+            NodeEnvironment environment,
+            Path dataDirectory,
+            OptionalLong localCapacityBytes,
+            LocalStorage storage,
+            EventLoop loop) {
         this.environment = environment;
-        this.config = config;
+        this.dataDirectory = dataDirectory;
+        this.localCapacityBytes = localCapacityBytes;
         this.storage = storage;
         this.loop = loop;
         this.worker = environment.threads().createWorker("disk-monitor", 1, Threads.Priority.LIVE);
@@ -125,7 +133,7 @@ public final class DiskMonitor {
         return storage.getLogBytes() - (long) (capacityBytes * EVICTION_FRACTION);
     }
 
-    /** See {@link TieringStatus#timeUntilFullMs}. */
+    /** Returns when writes will be refused at the backlog's recent growth rate, or -1 if it does not grow. */
     public long estimateTimeUntilFullMs() {
         if (pressure >= 1) {
             return 0;
@@ -137,21 +145,21 @@ public final class DiskMonitor {
 
     /** The WAL, checkpoints and spare files count against the configured capacity, but never take more than half of it. */
     private long computeConfiguredCapacityBytes() {
-        long configuredBytes = config.localCapacityBytes().orElse(Long.MAX_VALUE);
+        long configuredBytes = localCapacityBytes.orElse(Long.MAX_VALUE);
         return Math.max(1, Math.max(configuredBytes / 2, configuredBytes - storage.getOverheadBytes()));
     }
 
     private void pollFileSystem() {
         loop.handleCompletion(worker.submit(this::measureCapacityBytes), this::finishPoll, error -> {
-            LOG.warn("Cannot measure the free space of directory={}: {}", config.dataDirectory(), error.toString());
+            LOG.warn("Cannot measure the free space of directory={}: {}", dataDirectory, error.toString());
             finishPoll(capacityBytes);
         });
     }
 
     private long measureCapacityBytes() throws IOException {
         Disk disk = environment.disk();
-        long reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes(config.dataDirectory()) / 20);
-        long availableBytes = storage.getLogBytes() + disk.getUsableBytes(config.dataDirectory()) - reserveBytes;
+        long reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes(dataDirectory) / 20);
+        long availableBytes = storage.getLogBytes() + disk.getUsableBytes(dataDirectory) - reserveBytes;
         return Math.clamp(availableBytes, 1, computeConfiguredCapacityBytes());
     }
 

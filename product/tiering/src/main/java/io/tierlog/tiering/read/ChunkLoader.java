@@ -1,11 +1,13 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.Chunk;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.objectformat.SortedLists;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.read.ChunkCache.ChunkKey;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,20 +22,25 @@ import java.util.stream.IntStream;
  * when its readers leave. Owned by the tiering event loop.
  */
 final class ChunkLoader {
-    private final TieringContext context;
+    private final ColdReadConfig config;
+    private final BlockCodec codec;
     private final EventLoop loop;
     private final Downloader downloader;
     private final ChunkCache cache;
     private final Map<ChunkKey, CompletableFuture<Void>> pendingDownloads = new HashMap<>();
 
-    ChunkLoader(TieringContext context, EventLoop loop, Downloader downloader) {
-        this.context = context;
+    ChunkLoader(
+            Clock clock,
+            Metrics metrics,
+            ColdReadConfig config,
+            BlockCodec codec,
+            EventLoop loop,
+            Downloader downloader) {
+        this.config = config;
+        this.codec = codec;
         this.loop = loop;
         this.downloader = downloader;
-        this.cache = new ChunkCache(
-                context.environment().clock(),
-                context.environment().metrics(),
-                context.config().coldReads().chunkCacheBytes());
+        this.cache = new ChunkCache(clock, metrics, config.chunkCacheBytes());
     }
 
     /** Starts to download the missing chunks that begin at the uncompressed positions {@code [position, endPosition)}. */
@@ -46,8 +53,7 @@ final class ChunkLoader {
             long sizeBytes = 0;
             for (; index < endIndex && isMissing(createKey(footer, index)); index++) {
                 sizeBytes += chunks.get(index).block().sizeBytes();
-                if (index > firstIndex
-                        && sizeBytes > context.config().coldReads().maxRangeBytes()) {
+                if (index > firstIndex && sizeBytes > config.maxRangeBytes()) {
                     break;
                 }
             }
@@ -133,7 +139,7 @@ final class ChunkLoader {
         long position = chunks.getFirst().block().position();
         try {
             for (Chunk chunk : chunks) {
-                decodedChunks.add(context.codec().decodeChunk(chunk, dataEpoch, response, position, objectKey));
+                decodedChunks.add(codec.decodeChunk(chunk, dataEpoch, response, position, objectKey));
             }
             return decodedChunks;
         } catch (IOException e) {

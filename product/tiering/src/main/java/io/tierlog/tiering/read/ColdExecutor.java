@@ -2,11 +2,11 @@ package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.limit.DecayingRate;
 import io.tierlog.tiering.limit.FairBudget;
 import java.time.Duration;
@@ -35,7 +35,8 @@ final class ColdExecutor {
     /** A client's deliveries queue apart, so that they do not wait behind the decoding of its own read-ahead. */
     private record Owner(String clientKey, boolean delivery) {}
 
-    private final TieringContext context;
+    private final Clock clock;
+    private final int maxRangeBytes;
     private final EventLoop loop;
     private final BooleanSupplier hasUploadPriority;
     private final Worker worker;
@@ -49,22 +50,27 @@ final class ColdExecutor {
     private int pendingProbeCount;
     private boolean shardWasLate;
 
-    ColdExecutor(TieringContext context, EventLoop loop, BooleanSupplier hasUploadPriority) {
-        this.context = context;
+    ColdExecutor(
+            Clock clock,
+            Threads threads,
+            Metrics metrics,
+            int maxRangeBytes,
+            EventLoop loop,
+            BooleanSupplier hasUploadPriority) {
+        this.clock = clock;
+        this.maxRangeBytes = maxRangeBytes;
         this.loop = loop;
         this.hasUploadPriority = hasUploadPriority;
-        Threads threads = context.environment().threads();
+
         int threadCount = Math.clamp(threads.getProcessorCount(), 2, 8);
         this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
-        long capacityBytes = (long) threadCount * context.config().coldReads().maxRangeBytes();
+        long capacityBytes = (long) threadCount * maxRangeBytes;
         this.budget = new FairBudget(capacityBytes, capacityBytes);
-        this.cachedDeliveryBudget = new FairBudget(
-                context.config().coldReads().maxRangeBytes(),
-                context.config().coldReads().maxRangeBytes());
-        this.deliveredUntilNanos = context.getMonotonicNanos();
+        this.cachedDeliveryBudget = new FairBudget(maxRangeBytes, maxRangeBytes);
+        this.deliveredUntilNanos = clock.getMonotonicNanos();
         this.deliveryRate = new DecayingRate(0, deliveredUntilNanos);
         this.nextProbeNanos = deliveredUntilNanos;
-        Metrics metrics = context.environment().metrics();
+
         metrics.registerGauge(
                 "tiering_cold_tasks_waiting",
                 "Steps of cold reads that wait for a thread.",
@@ -100,7 +106,7 @@ final class ColdExecutor {
     }
 
     private long computeWeight(long sizeBytes) {
-        int maxRangeBytes = context.config().coldReads().maxRangeBytes();
+
         return Math.clamp(sizeBytes, maxRangeBytes / 8 + 1, maxRangeBytes);
     }
 
@@ -123,7 +129,7 @@ final class ColdExecutor {
 
     /** Holds the permit until the rate limit covers the delivery, so that the waiting happens in the fair queue. */
     private void releaseAfterDelivery(FairBudget.Permit permit, long deliveredBytes) {
-        long nowNanos = context.getMonotonicNanos();
+        long nowNanos = clock.getMonotonicNanos();
         deliveryRate = deliveryRate.addBytes(deliveredBytes, nowNanos);
         probeShards(nowNanos);
         long delayNanos = Math.max(0, deliveredUntilNanos - nowNanos) + (long) (deliveredBytes * 1e9 / bytesPerSecond);
@@ -149,7 +155,7 @@ final class ColdExecutor {
         pendingProbeCount = shardLoops.size();
         for (EventLoop shardLoop : shardLoops) {
             shardLoop.execute(() -> {
-                boolean late = context.getMonotonicNanos() - nowNanos > MAX_SHARD_DELAY_NANOS;
+                boolean late = clock.getMonotonicNanos() - nowNanos > MAX_SHARD_DELAY_NANOS;
                 loop.execute(() -> {
                     pendingProbeCount--;
                     shardWasLate = shardWasLate || late;

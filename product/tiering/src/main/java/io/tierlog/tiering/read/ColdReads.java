@@ -4,11 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.ObjectReader;
+import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.health.StoreHealth;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -25,7 +28,9 @@ public final class ColdReads {
     /** The client key of the broker's own reads of pages and producer snapshots. */
     private static final String INTERNAL_CLIENT_KEY = "tiering";
 
-    private final TieringContext context;
+    private final ColdReadConfig config;
+    private final int chunkBytes;
+    private final BlockCodec codec;
     private final EventLoop loop;
     private final ColdExecutor executor;
     private final Downloader downloader;
@@ -35,16 +40,31 @@ public final class ColdReads {
     private final LongAdder localReadBytes;
 
     /** Creates the service; while {@code hasUploadPriority} holds, cold reads get only their minimum rate. */
-    public ColdReads(TieringContext context, EventLoop loop, BooleanSupplier hasUploadPriority) {
-        this.context = context;
+    public ColdReads(
+            NodeEnvironment environment,
+            ColdReadConfig config,
+            int chunkBytes,
+            ObjectStore store,
+            StoreHealth health,
+            BlockCodec codec,
+            EventLoop loop,
+            BooleanSupplier hasUploadPriority) {
+        this.config = config;
+        this.chunkBytes = chunkBytes;
+        this.codec = codec;
         this.loop = loop;
-        this.executor = new ColdExecutor(context, loop, hasUploadPriority);
-        this.downloader = new Downloader(context, loop, executor);
-        this.catalog =
-                new RemoteCatalog(downloader, context.config().coldReads().indexCacheBytes());
-        this.loader = new ChunkLoader(context, loop, downloader);
-        this.reader = new RemoteReader(context, loop, executor, catalog, loader);
-        this.localReadBytes = context.environment()
+        this.executor = new ColdExecutor(
+                environment.clock(),
+                environment.threads(),
+                environment.metrics(),
+                config.maxRangeBytes(),
+                loop,
+                hasUploadPriority);
+        this.downloader = new Downloader(environment, config, chunkBytes, store, health, loop, executor);
+        this.catalog = new RemoteCatalog(downloader, config.indexCacheBytes());
+        this.loader = new ChunkLoader(environment.clock(), environment.metrics(), config, codec, loop, downloader);
+        this.reader = new RemoteReader(environment, config, chunkBytes, loop, executor, catalog, loader);
+        this.localReadBytes = environment
                 .metrics()
                 .createCounter("tiering_local_read_bytes_total", "Batch bytes served from local segment files.");
     }
@@ -52,6 +72,11 @@ public final class ColdReads {
     /** Registers a shard, to whose live traffic cold reads yield. */
     public void addShardLoop(EventLoop shardLoop) {
         loop.execute(() -> executor.addShardLoop(shardLoop));
+    }
+
+    /** Returns the most bytes that one read returns, unless a single batch is larger. */
+    public int getMaxReadBytes() {
+        return config.maxRangeBytes();
     }
 
     public CompletableFuture<List<RemoteSegment>> loadPage(RemoteChain chain, PageReference page) {
@@ -98,9 +123,7 @@ public final class ColdReads {
 
     /** Runs a blocking read of a local segment that delivers nothing to a client. */
     public <T> CompletableFuture<T> runLocalTask(String clientKey, Callable<T> task) {
-        return Futures.startOn(
-                loop,
-                () -> executor.runTask(clientKey, context.config().coldReads().maxRangeBytes(), task));
+        return Futures.startOn(loop, () -> executor.runTask(clientKey, config.maxRangeBytes(), task));
     }
 
     <T> CompletableFuture<T> searchRemoteChain(
@@ -110,7 +133,7 @@ public final class ColdReads {
             Function<RemoteTimestampSearch, CompletableFuture<T>> search) {
         return reader.admitRead(
                 RemoteTimestampSearch.CLIENT_KEY,
-                context.config().chunkBytes(),
+                chunkBytes,
                 isAbandoned,
                 () -> search.apply(new RemoteTimestampSearch(executor, catalog, loader, chain, range)));
     }
@@ -120,7 +143,7 @@ public final class ColdReads {
         return Futures.startOn(
                 loop,
                 () -> catalog.findFooter(chain, offset, INTERNAL_CLIENT_KEY)
-                        .thenCompose(footer ->
-                                footer.readProducerSnapshot(createObjectReader(INTERNAL_CLIENT_KEY), context.codec())));
+                        .thenCompose(
+                                footer -> footer.readProducerSnapshot(createObjectReader(INTERNAL_CLIENT_KEY), codec)));
     }
 }

@@ -6,8 +6,9 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.objectformat.ObjectReader.ResponseDecoder;
-import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.limit.BufferPool;
 import io.tierlog.tiering.limit.FairBudget;
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class Downloader {
     private static final int MAX_REQUEST_COUNT = 128;
 
-    private final TieringContext context;
+    private final ColdReadConfig config;
+    private final int chunkBytes;
+    private final ObjectStore store;
+    private final StoreHealth health;
     private final EventLoop loop;
     private final ColdExecutor executor;
     private final FairBudget budget;
@@ -35,16 +39,26 @@ final class Downloader {
     private final LongAdder downloadedBytes;
     private final LongAdder requestCount;
 
-    Downloader(TieringContext context, EventLoop loop, ColdExecutor executor) {
-        this.context = context;
+    Downloader(
+            NodeEnvironment environment,
+            ColdReadConfig config,
+            int chunkBytes,
+            ObjectStore store,
+            StoreHealth health,
+            EventLoop loop,
+            ColdExecutor executor) {
+        this.config = config;
+        this.chunkBytes = chunkBytes;
+        this.store = store;
+        this.health = health;
         this.loop = loop;
         this.executor = executor;
-        long memoryBytes = context.config().coldReads().downloadMemoryBytes();
+        long memoryBytes = config.downloadMemoryBytes();
         this.budget = new FairBudget(memoryBytes, memoryBytes / 4 * 3);
-        this.buffers = new BufferPool(context.environment().allocator(), memoryBytes);
-        this.smallRequestHedger = new RequestHedger(context, loop);
-        this.largeRequestHedger = new RequestHedger(context, loop);
-        Metrics metrics = context.environment().metrics();
+        this.buffers = new BufferPool(environment.allocator(), memoryBytes);
+        this.smallRequestHedger = new RequestHedger(environment.clock(), environment.metrics(), loop);
+        this.largeRequestHedger = new RequestHedger(environment.clock(), environment.metrics(), loop);
+        Metrics metrics = environment.metrics();
         this.downloadedBytes =
                 metrics.createCounter("tiering_downloaded_bytes_total", "Bytes received from the store.");
         this.requestCount = metrics.createCounter("tiering_get_requests_total", "GET requests of cold reads.");
@@ -55,8 +69,7 @@ final class Downloader {
             String key, long position, int length, String clientKey, ResponseDecoder<T> decoder) {
         Supplier<CompletableFuture<ByteBuf>> call = () -> {
             ByteBuf buffer = buffers.acquireBuffer(length);
-            return context.store()
-                    .getRange(key, position, buffer.nioBuffer(0, length))
+            return store.getRange(key, position, buffer.nioBuffer(0, length))
                     .whenComplete((_, error) -> {
                         if (error != null) {
                             buffers.releaseBuffer(buffer);
@@ -69,9 +82,8 @@ final class Downloader {
 
     /** Downloads a whole, small object. */
     <T> CompletableFuture<T> downloadObject(String key, String clientKey, ResponseDecoder<T> decoder) {
-        Supplier<CompletableFuture<ByteBuf>> call =
-                () -> context.store().getObject(key).thenApply(Unpooled::wrappedBuffer);
-        return download(new Request(key, 0, context.config().chunkBytes(), clientKey, call, ByteBuf::release), decoder);
+        Supplier<CompletableFuture<ByteBuf>> call = () -> store.getObject(key).thenApply(Unpooled::wrappedBuffer);
+        return download(new Request(key, 0, chunkBytes, clientKey, call, ByteBuf::release), decoder);
     }
 
     private record Request(
@@ -84,11 +96,8 @@ final class Downloader {
 
     private <T> CompletableFuture<T> download(Request request, ResponseDecoder<T> decoder) {
         long weight = Math.max(
-                BufferPool.computeCapacityBytes(request.length()),
-                context.config().coldReads().downloadMemoryBytes() / MAX_REQUEST_COUNT);
-        RequestHedger hedger = request.length() <= context.config().coldReads().maxRangeBytes() / 4
-                ? smallRequestHedger
-                : largeRequestHedger;
+                BufferPool.computeCapacityBytes(request.length()), config.downloadMemoryBytes() / MAX_REQUEST_COUNT);
+        RequestHedger hedger = request.length() <= config.maxRangeBytes() / 4 ? smallRequestHedger : largeRequestHedger;
         return budget.runWithPermit(
                 loop,
                 request.clientKey(),
@@ -102,7 +111,7 @@ final class Downloader {
     }
 
     private CompletableFuture<ByteBuf> sendCall(Request request) {
-        return context.health().sendRead(request.key(), () -> {
+        return health.sendRead(request.key(), () -> {
             requestCount.increment();
             return request.call().get().thenApply(response -> {
                 downloadedBytes.add(response.readableBytes());
@@ -113,13 +122,12 @@ final class Downloader {
 
     private void recordOutcome(Request request, @Nullable Throwable error) {
         if (error == null) {
-            context.health()
-                    .recordIntactRange(request.key(), request.position(), request.position() + request.length());
+            health.recordIntactRange(request.key(), request.position(), request.position() + request.length());
             return;
         }
         Throwable cause = Futures.unwrapCause(error);
         if (StoreHealth.indicatesDamage(cause) || cause instanceof NewerVersionException) {
-            context.health().recordDamage(request.key(), request.position(), cause);
+            health.recordDamage(request.key(), request.position(), cause);
         }
     }
 }

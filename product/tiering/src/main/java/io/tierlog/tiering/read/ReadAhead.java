@@ -1,12 +1,11 @@
 package io.tierlog.tiering.read;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Clock;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.Chunk;
 import io.tierlog.objectformat.SegmentFooter;
-import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.limit.DecayingRate;
 import java.time.Duration;
 import java.util.Comparator;
@@ -45,7 +44,9 @@ final class ReadAhead {
             long desiredWindowBytes,
             long requestedBytes) {}
 
-    private final TieringContext context;
+    private final Clock clock;
+    private final ColdReadConfig config;
+    private final int chunkBytes;
     private final RemoteCatalog catalog;
     private final ChunkLoader loader;
     private final TreeMap<StreamKey, ReadStream> streams =
@@ -53,8 +54,10 @@ final class ReadAhead {
     private final LinkedHashSet<StreamKey> keysByLastUse = new LinkedHashSet<>();
     private long totalDesiredWindowBytes;
 
-    ReadAhead(TieringContext context, RemoteCatalog catalog, ChunkLoader loader) {
-        this.context = context;
+    ReadAhead(Clock clock, ColdReadConfig config, int chunkBytes, RemoteCatalog catalog, ChunkLoader loader) {
+        this.clock = clock;
+        this.config = config;
+        this.chunkBytes = chunkBytes;
         this.catalog = catalog;
         this.loader = loader;
     }
@@ -77,8 +80,8 @@ final class ReadAhead {
             SegmentFooter footer,
             long endOffset,
             int sizeBytes) {
-        TieringConfig config = context.config();
-        long nowNanos = context.getMonotonicNanos();
+
+        long nowNanos = clock.getMonotonicNanos();
         long position = findChunkPosition(footer, endOffset);
         long readBytes = sizeBytes;
         long requestedBytes = 0;
@@ -90,21 +93,18 @@ final class ReadAhead {
             long previousPosition = findChunkPosition(footer, previous.key().nextOffset());
             readBytes = Math.max(sizeBytes, previous.readBytes() + position - previousPosition);
             requestedBytes = Math.max(0, previous.requestedBytes() - (position - previousPosition));
-            desiredWindowBytes =
-                    Math.min(Math.min(readBytes / 2, config.coldReads().maxReadAheadBytes()), (long)
-                            (rate.bytesPerSecond() * WINDOW_SECONDS));
+            desiredWindowBytes = Math.min(Math.min(readBytes / 2, config.maxReadAheadBytes()), (long)
+                    (rate.bytesPerSecond() * WINDOW_SECONDS));
         }
         expireStreams(nowNanos);
-        double share = Math.min(
-                1, config.coldReads().chunkCacheBytes() / 2.0 / (totalDesiredWindowBytes + desiredWindowBytes + 1));
+        double share = Math.min(1, config.chunkCacheBytes() / 2.0 / (totalDesiredWindowBytes + desiredWindowBytes + 1));
         long windowBytes = (long) (desiredWindowBytes * share);
         long missingBytes = windowBytes - requestedBytes;
         // Refilling in steps keeps the GETs large.
-        if (missingBytes
-                >= Math.max(config.chunkBytes(), Math.min(config.coldReads().maxRangeBytes(), windowBytes / 2))) {
-            long stepBytes = missingBytes < config.coldReads().maxRangeBytes()
+        if (missingBytes >= Math.max(chunkBytes, Math.min(config.maxRangeBytes(), windowBytes / 2))) {
+            long stepBytes = missingBytes < config.maxRangeBytes()
                     ? missingBytes
-                    : missingBytes - missingBytes % config.coldReads().maxRangeBytes();
+                    : missingBytes - missingBytes % config.maxRangeBytes();
             requestedBytes += requestRange(read, footer.identity().startOffset(), position + requestedBytes, stepBytes);
         }
         StreamKey key = new StreamKey(read.chain().partitionId(), endOffset);

@@ -1,13 +1,14 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.objectformat.SegmentFooter;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.limit.FairBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves batches from downloaded chunks. Owned by the tiering event loop. */
 final class RemoteReader {
-    private final TieringContext context;
+    private final ByteBufAllocator allocator;
+    private final int chunkBytes;
     private final EventLoop loop;
     private final ColdExecutor executor;
     private final RemoteCatalog catalog;
@@ -33,16 +35,23 @@ final class RemoteReader {
     private final LongAdder deliveredBytes;
 
     RemoteReader(
-            TieringContext context, EventLoop loop, ColdExecutor executor, RemoteCatalog catalog, ChunkLoader loader) {
-        this.context = context;
+            NodeEnvironment environment,
+            ColdReadConfig config,
+            int chunkBytes,
+            EventLoop loop,
+            ColdExecutor executor,
+            RemoteCatalog catalog,
+            ChunkLoader loader) {
+        this.allocator = environment.allocator();
+        this.chunkBytes = chunkBytes;
         this.loop = loop;
         this.executor = executor;
         this.catalog = catalog;
         this.loader = loader;
-        this.readAhead = new ReadAhead(context, catalog, loader);
-        long cacheBytes = context.config().coldReads().chunkCacheBytes();
+        this.readAhead = new ReadAhead(environment.clock(), config, chunkBytes, catalog, loader);
+        long cacheBytes = config.chunkCacheBytes();
         this.budget = new FairBudget(cacheBytes / 4, cacheBytes / 8);
-        Metrics metrics = context.environment().metrics();
+        Metrics metrics = environment.metrics();
         this.deliveredBytes =
                 metrics.createCounter("tiering_remote_read_bytes_total", "Batch bytes served from the store.");
         metrics.registerGauge(
@@ -55,7 +64,7 @@ final class RemoteReader {
         return budget.runWithPermit(
                 loop,
                 clientKey,
-                Math.max(sizeBytes, context.config().chunkBytes()),
+                Math.max(sizeBytes, chunkBytes),
                 () -> isAbandoned.getAsBoolean()
                         ? CompletableFuture.failedFuture(new CancellationException("The read was abandoned"))
                         : operation.get());
@@ -129,7 +138,7 @@ final class RemoteReader {
             for (int index = 0; index < chunks.size() && !complete; index++) {
                 slices.add(selectBatches(chunks.get(index)));
             }
-            ByteBuf batches = context.environment().allocator().buffer(sizeBytes);
+            ByteBuf batches = allocator.buffer(sizeBytes);
             // Copying from a new view leaves the internal state of the shared chunk untouched.
             slices.forEach(slice -> batches.writeBytes(slice.nioBuffer()));
             return batches;

@@ -8,8 +8,8 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.TimestampMatch;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.RetryPolicy;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,28 +31,28 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaReader {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReader.class);
 
-    private final TieringContext context;
+    private final RetryPolicy retryPolicy;
     private final ColdReads coldReads;
     private final TieringInputs replica;
     private final Map<Long, CompletableFuture<?>> pendingReads = new LinkedHashMap<>();
     private long nextReadId;
 
-    public ReplicaReader(TieringContext context, ColdReads coldReads, TieringInputs replica) {
-        this.context = context;
+    public ReplicaReader(RetryPolicy retryPolicy, ColdReads coldReads, TieringInputs replica) {
+        this.retryPolicy = retryPolicy;
         this.coldReads = coldReads;
         this.replica = replica;
     }
 
-    /** See {@link PartitionTiering#readBatches}. */
+    /** Implements {@code PartitionTiering.readBatches}. */
     public CompletableFuture<ByteBuf> readBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
-        int boundedMaxBytes = Math.min(maxBytes, context.config().coldReads().maxRangeBytes());
+        int boundedMaxBytes = Math.min(maxBytes, coldReads.getMaxReadBytes());
         return retryRead(
                 isAbandoned -> attemptRead(offset, limitOffset, boundedMaxBytes, remoteOnly, clientKey, isAbandoned),
                 ByteBuf::release);
     }
 
-    /** See {@link PartitionTiering#findTimestamp}. */
+    /** Implements {@code PartitionTiering.findTimestamp}. */
     public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
             long timestamp, long limitOffset, boolean remoteOnly) {
         return retryRead(
@@ -61,7 +61,7 @@ public final class ReplicaReader {
                 _ -> {});
     }
 
-    /** See {@link PartitionTiering#findMaxTimestamp}. */
+    /** Implements {@code PartitionTiering.findMaxTimestamp}. */
     public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly) {
         return retryRead(
                 isAbandoned -> new TimestampLookup(coldReads, replica, limitOffset, remoteOnly, isAbandoned)
@@ -69,7 +69,7 @@ public final class ReplicaReader {
                 _ -> {});
     }
 
-    /** See {@link PartitionTiering#readRemoteProducerSnapshot}. */
+    /** Implements {@code PartitionTiering.readRemoteProducerSnapshot}. */
     public CompletableFuture<byte[]> readRemoteProducerSnapshot() {
         return retryRead(
                 _ -> {
@@ -132,7 +132,7 @@ public final class ReplicaReader {
         loop.handleCompletion(
                 Futures.retryOperation(
                         loop,
-                        context.createBackoff(),
+                        retryPolicy.createBackoff(),
                         () -> result.isDone() || replica.isClosed()
                                 ? CompletableFuture.<T>failedFuture(createClosedException())
                                 : attempt.apply(result::isDone),
@@ -154,7 +154,9 @@ public final class ReplicaReader {
         if (error instanceof RequestException) {
             return false;
         }
-        if (!(error instanceof IOException || error instanceof CancellationException)) {
+        if (error instanceof IOException) {
+            retryPolicy.recordFailure("A cold read", replica.getPartitionId(), error);
+        } else if (!(error instanceof CancellationException)) {
             LOG.warn(
                     "A cold read of partition={} failed unexpectedly and will be retried",
                     replica.getPartitionId(),

@@ -1,8 +1,9 @@
 package io.tierlog.tiering.read;
 
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
-import io.tierlog.tiering.context.TieringContext;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,7 +22,7 @@ final class RequestHedger {
     /** The limit of saved tokens, and of hedged requests of which a call, and so a buffer, is still pending. */
     private static final int MAX_HEDGE_COUNT = 8;
 
-    private final TieringContext context;
+    private final Clock clock;
     private final EventLoop loop;
     private final LongAdder hedgeCount;
     private double meanNanos = 200e6;
@@ -29,12 +30,11 @@ final class RequestHedger {
     private double tokenCount = MAX_HEDGE_COUNT;
     private int pendingHedgeCount;
 
-    RequestHedger(TieringContext context, EventLoop loop) {
-        this.context = context;
+    RequestHedger(Clock clock, Metrics metrics, EventLoop loop) {
+        this.clock = clock;
         this.loop = loop;
-        this.hedgeCount = context.environment()
-                .metrics()
-                .createCounter("tiering_hedged_requests_total", "GET requests repeated because the first was slow.");
+        this.hedgeCount = metrics.createCounter(
+                "tiering_hedged_requests_total", "GET requests repeated because the first was slow.");
     }
 
     /** Returns the first successful response, on the event loop; a later one goes to {@code discardResponse}. */
@@ -71,12 +71,12 @@ final class RequestHedger {
         }
 
         void startCall() {
-            long startNanos = context.getMonotonicNanos();
+            long startNanos = clock.getMonotonicNanos();
             pendingCallCount++;
             loop.handleCompletion(
                     call.get(),
                     response -> {
-                        recordLatency(context.getMonotonicNanos() - startNanos);
+                        recordLatency(clock.getMonotonicNanos() - startNanos);
                         finishCall();
                         if (!result.complete(response)) {
                             discardResponse.accept(response);

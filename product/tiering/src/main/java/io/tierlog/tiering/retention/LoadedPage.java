@@ -4,8 +4,8 @@ import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
 import java.util.List;
 import java.util.UUID;
@@ -15,18 +15,20 @@ import org.jspecify.annotations.Nullable;
 final class LoadedPage {
     private final ColdReads coldReads;
     private final TieringInputs replica;
+    private final RetryPolicy retryPolicy;
     private final Backoff backoff;
     private @Nullable UUID pageId;
     private List<RemoteSegment> entries = List.of();
     private boolean loading;
 
-    LoadedPage(TieringContext context, ColdReads coldReads, TieringInputs replica) {
+    LoadedPage(RetryPolicy retryPolicy, ColdReads coldReads, TieringInputs replica) {
         this.coldReads = coldReads;
         this.replica = replica;
-        this.backoff = context.createBackoff();
+        this.retryPolicy = retryPolicy;
+        this.backoff = retryPolicy.createBackoff();
     }
 
-    /** Returns the entries of {@code page}, or null; then an evaluation follows when another call is worthwhile. */
+    /** Returns the entries of {@code page}, or null; then an evaluation follows the load or its backoff. */
     @Nullable
     List<RemoteSegment> findEntries(PageReference page) {
         if (page.pageId().equals(pageId)) {
@@ -43,7 +45,10 @@ final class LoadedPage {
                         backoff.reset();
                         finishLoad();
                     },
-                    _ -> loop.schedule(backoff.computeNextDelay(), this::finishLoad));
+                    error -> {
+                        retryPolicy.recordFailure("The load of a manifest page", replica.getPartitionId(), error);
+                        loop.schedule(backoff.computeNextDelay(), this::finishLoad);
+                    });
         }
         return null;
     }

@@ -7,14 +7,13 @@ import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,17 +30,31 @@ public final class LocalEviction {
     private final LoadedPage loadedPage;
     private final LongAdder evictedBytes;
 
-    /** The committed entries of the first local segments, one for each. */
-    private final ArrayDeque<RemoteSegment> matchedEntries = new ArrayDeque<>();
+    /** A local segment as it was compared, and the committed entry that holds its last record. */
+    private record Match(long endOffset, long sizeBytes, long checksum, RemoteSegment entry) {
+        boolean describesSegment(LocalSegment segment) {
+            return segment.getEndOffset() == endOffset
+                    && segment.getSizeBytes() == sizeBytes
+                    && segment.getChecksum() == checksum;
+        }
+    }
+
+    /** One match for each of the first local segments. */
+    private final ArrayDeque<Match> matches = new ArrayDeque<>();
 
     private long matchedBytes;
     private long mismatchedOffset = -1;
 
-    public LocalEviction(TieringContext context, ColdReads coldReads, TieringInputs replica, LongAdder evictedBytes) {
+    public LocalEviction(
+            StoreHealth storeHealth,
+            RetryPolicy retryPolicy,
+            ColdReads coldReads,
+            TieringInputs replica,
+            LongAdder evictedBytes) {
         this.replica = replica;
         this.log = replica.getLog();
-        this.storeHealth = context.health();
-        this.loadedPage = new LoadedPage(context, coldReads, replica);
+        this.storeHealth = storeHealth;
+        this.loadedPage = new LoadedPage(retryPolicy, coldReads, replica);
         this.evictedBytes = evictedBytes;
     }
 
@@ -55,17 +68,18 @@ public final class LocalEviction {
         }
         TopicConfig config = replica.getTopic().config();
         long mandatoryEndOffset = Math.max(replica.getRemoteLog().logStartOffset(), findDamageEndOffset());
-        while (!matchedEntries.isEmpty()) {
-            RemoteSegment entry = matchedEntries.getFirst();
+        while (!matches.isEmpty()) {
+            Match match = matches.getFirst();
+            RemoteSegment entry = match.entry();
             long expiryTimeMs = RemoteRetention.computeExpiryTimeMs(entry.commitTimeMs(), config.localRetentionMs());
-            boolean due = entry.endOffset() <= mandatoryEndOffset
+            boolean due = match.endOffset() <= mandatoryEndOffset
                     || expiryTimeMs <= replica.getImage().clusterTimeMs()
                     || (config.localRetentionBytes() >= 0
-                            && log.getSizeBytes() - entry.sizeBytes() >= config.localRetentionBytes());
+                            && log.getSizeBytes() - match.sizeBytes() >= config.localRetentionBytes());
             if (!due) {
                 return expiryTimeMs;
             }
-            if (entry.endOffset() > mandatoryEndOffset && isObjectDamaged(entry)) {
+            if (match.endOffset() > mandatoryEndOffset && isObjectDamaged(entry)) {
                 // The local segment may be the only intact copy, so only a lack of space evicts it before the repair.
                 return replica.getImage().clusterTimeMs() + 1;
             }
@@ -79,19 +93,19 @@ public final class LocalEviction {
 
     /** Returns the commit time of the oldest segment that may be evicted early, or {@link Long#MAX_VALUE}. */
     public long getOldestCommitTimeMs() {
-        return matchedEntries.isEmpty() || replica.getTopic().getPolicy().keepsLocalCopy()
+        return matches.isEmpty() || replica.getTopic().getPolicy().keepsLocalCopy()
                 ? Long.MAX_VALUE
-                : matchedEntries.getFirst().commitTimeMs();
+                : matches.getFirst().entry().commitTimeMs();
     }
 
-    /** Evicts the first local segment if it equals its committed entry, and returns the bytes freed. */
+    /** Evicts the first local segment if the remote chain holds its records, and returns the bytes freed. */
     public long evictOldestSegment() {
         discardStaleEntries();
-        if (matchedEntries.isEmpty()) {
+        if (matches.isEmpty()) {
             return 0;
         }
         LocalSegment segment = log.getSegments().getFirst();
-        if (!RemoteChain.isSameSegment(segment, matchedEntries.getFirst())) {
+        if (!matches.getFirst().describesSegment(segment)) {
             discardAllEntries();
             return 0;
         }
@@ -106,7 +120,7 @@ public final class LocalEviction {
         long remoteEndOffset = replica.getRemoteLog().endOffset();
         List<LocalSegment> segments = log.getSegments();
         long backlogBytes = log.getSizeBytes() - matchedBytes;
-        for (int index = matchedEntries.size();
+        for (int index = matches.size();
                 index < segments.size() && segments.get(index).getEndOffset() <= remoteEndOffset;
                 index++) {
             backlogBytes -= segments.get(index).getSizeBytes();
@@ -139,71 +153,81 @@ public final class LocalEviction {
         return freedBytes;
     }
 
-    /** Forgets the entries of segments that eviction, a truncation or a reset has removed. */
+    /** Discards the matches of segments that eviction, a truncation or a reset has removed. */
     private void discardStaleEntries() {
-        while (!matchedEntries.isEmpty() && matchedEntries.getFirst().endOffset() <= log.getStartOffset()) {
-            matchedBytes -= matchedEntries.removeFirst().sizeBytes();
+        while (!matches.isEmpty() && matches.getFirst().endOffset() <= log.getStartOffset()) {
+            matchedBytes -= matches.removeFirst().sizeBytes();
         }
-        int matchedCount = matchedEntries.size();
+        int matchedCount = matches.size();
         List<LocalSegment> segments = log.getSegments();
         if (matchedCount > 0
                 && (segments.size() < matchedCount
-                        || !RemoteChain.isSameSegment(segments.get(matchedCount - 1), matchedEntries.getLast()))) {
+                        || !matches.getLast().describesSegment(segments.get(matchedCount - 1)))) {
             discardAllEntries();
         }
     }
 
     private void discardAllEntries() {
-        matchedEntries.clear();
+        matches.clear();
         matchedBytes = 0;
     }
 
     private void matchSegments() {
         RemoteChain chain = replica.getChain();
         List<LocalSegment> segments = log.getSegments();
-        while (matchedEntries.size() < segments.size()) {
-            LocalSegment segment = segments.get(matchedEntries.size());
+        while (matches.size() < segments.size()) {
+            LocalSegment segment = segments.get(matches.size());
             if (segment.getEndOffset() > chain.remoteLog().endOffset()) {
                 break;
             }
-            PageReference page = chain.findPage(segment.getStartOffset());
+            long lastOffset = segment.getEndOffset() - 1;
+            PageReference page = chain.findPage(lastOffset);
             List<RemoteSegment> entries = page == null ? chain.remoteLog().segments() : loadedPage.findEntries(page);
-            RemoteSegment entry = entries == null ? null : RemoteChain.findEntry(entries, segment.getStartOffset());
-            if (entry == null || !RemoteChain.isSameSegment(segment, entry)) {
-                reportMismatch(segment, entry);
+            RemoteSegment entry = entries == null ? null : RemoteChain.findEntry(entries, lastOffset);
+            if (entry == null || !(RemoteChain.isSameSegment(segment, entry) || acceptMismatch(segment, entry))) {
                 return;
             }
-            matchedEntries.add(entry);
-            matchedBytes += entry.sizeBytes();
+            matches.add(new Match(segment.getEndOffset(), segment.getSizeBytes(), segment.getChecksum(), entry));
+            matchedBytes += segment.getSizeBytes();
         }
         loadedPage.discardEntries();
         if (!segments.isEmpty()
-                && matchedEntries.size() == segments.size()
+                && matches.size() == segments.size()
                 && !segments.getLast().isClosed()) {
             log.closeSegment();
         }
     }
 
-    /** A replica that is behind or has diverged is expected not to match; a committed, closed segment is not. */
-    private void reportMismatch(LocalSegment segment, @Nullable RemoteSegment entry) {
-        if (entry != null
-                && segment.isClosed()
-                && segment.getEndOffset() < log.getHighWatermark()
-                && mismatchedOffset != segment.getStartOffset()) {
+    /**
+     * Returns whether {@code segment} may be evicted although it differs from {@code entry}. A replica that is behind or has
+     * diverged is expected to differ. A closed, committed segment is not, and would block the eviction of all later ones.
+     * The chain holds its records if it has the segment's last offset in the same epoch, because one leader wrote both.
+     */
+    private boolean acceptMismatch(LocalSegment segment, RemoteSegment entry) {
+        if (!segment.isClosed() || segment.getEndOffset() >= log.getHighWatermark()) {
+            return false;
+        }
+        boolean inChain = entry.startOffset() < segment.getEndOffset() && entry.dataEpoch() == segment.getEpoch();
+        if (mismatchedOffset < segment.getStartOffset()) {
             mismatchedOffset = segment.getStartOffset();
             LOG.error(
-                    "The local segment [{}, {}) of partition={} with checksum={} is kept because it differs from {}",
+                    "The local segment [{}, {}) of partition={} with epoch={} and checksum={} differs from {}; {}",
                     segment.getStartOffset(),
                     segment.getEndOffset(),
                     replica.getPartitionId(),
+                    segment.getEpoch(),
                     segment.getChecksum(),
-                    entry);
+                    entry,
+                    inChain
+                            ? "it is evicted as usual, because the bucket holds its offsets in the same epoch"
+                            : "it is kept");
         }
+        return inChain;
     }
 
     private long findDamageEndOffset() {
         List<LocalSegment> segments = log.getSegments();
-        for (int index = matchedEntries.size() - 1; index >= 0; index--) {
+        for (int index = matches.size() - 1; index >= 0; index--) {
             if (segments.get(index).isDamaged()) {
                 return segments.get(index).getEndOffset();
             }

@@ -2,9 +2,10 @@ package io.tierlog.tiering.retention;
 
 import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
 
 /**
@@ -12,19 +13,26 @@ import io.tierlog.tiering.read.ColdReads;
  * start offset to a segment boundary. Owned by the shard's event loop.
  */
 public final class RemoteRetention {
-    private final TieringContext context;
+    private final ControllerClient controller;
+    private final RetryPolicy retryPolicy;
     private final TieringInputs replica;
     private final int leaderEpoch;
     private final LoadedPage loadedPage;
     private final Backoff backoff;
     private boolean requestPending;
 
-    public RemoteRetention(TieringContext context, ColdReads coldReads, TieringInputs replica, int leaderEpoch) {
-        this.context = context;
+    public RemoteRetention(
+            ControllerClient controller,
+            RetryPolicy retryPolicy,
+            ColdReads coldReads,
+            TieringInputs replica,
+            int leaderEpoch) {
+        this.controller = controller;
+        this.retryPolicy = retryPolicy;
         this.replica = replica;
         this.leaderEpoch = leaderEpoch;
-        this.loadedPage = new LoadedPage(context, coldReads, replica);
-        this.backoff = context.createBackoff();
+        this.loadedPage = new LoadedPage(retryPolicy, coldReads, replica);
+        this.backoff = retryPolicy.createBackoff();
     }
 
     /** Returns when data committed at {@code commitTimeMs} expires; {@link Long#MAX_VALUE} for never. */
@@ -55,14 +63,16 @@ public final class RemoteRetention {
         requestPending = true;
         EventLoop loop = replica.getEventLoop();
         loop.handleCompletion(
-                context.controller()
-                        .sendRequest(new ControllerRequest.AdvanceLogStart(
-                                replica.getPartitionId(), leaderEpoch, logStartOffset, expiredPageBytes)),
+                controller.sendRequest(new ControllerRequest.AdvanceLogStart(
+                        replica.getPartitionId(), leaderEpoch, logStartOffset, expiredPageBytes)),
                 _ -> {
                     backoff.reset();
                     finishRequest();
                 },
-                _ -> loop.schedule(backoff.computeNextDelay(), this::finishRequest));
+                error -> {
+                    retryPolicy.recordFailure("Retention", replica.getPartitionId(), error);
+                    loop.schedule(backoff.computeNextDelay(), this::finishRequest);
+                });
     }
 
     private void finishRequest() {

@@ -3,18 +3,22 @@ package io.tierlog.tiering.scrub;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectformat.SegmentCheck;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.upload.ObjectRepair;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +40,13 @@ final class ObjectCheck {
         }
     }
 
-    private final Scrubber scrubber;
+    private final ColdReads coldReads;
+    private final ObjectRepair objectRepair;
+    private final BlockCodec codec;
+    private final RetryPolicy retryPolicy;
+    private final int chunkBytes;
+    private final LongAdder checkedObjectCount;
+    private final LongAdder repairedObjectCount;
     private final TieringInputs replica;
     private final ReadPacer pacer;
 
@@ -44,12 +54,24 @@ final class ObjectCheck {
     private final Map<String, CompletableFuture<Progress>> runningChecks;
 
     ObjectCheck(
-            Scrubber scrubber,
             TieringInputs replica,
+            ColdReads coldReads,
+            ObjectRepair objectRepair,
+            BlockCodec codec,
+            RetryPolicy retryPolicy,
             ReadPacer pacer,
+            int chunkBytes,
+            LongAdder checkedObjectCount,
+            LongAdder repairedObjectCount,
             Map<String, CompletableFuture<Progress>> runningChecks) {
         this.runningChecks = runningChecks;
-        this.scrubber = scrubber;
+        this.coldReads = coldReads;
+        this.objectRepair = objectRepair;
+        this.codec = codec;
+        this.retryPolicy = retryPolicy;
+        this.chunkBytes = chunkBytes;
+        this.checkedObjectCount = checkedObjectCount;
+        this.repairedObjectCount = repairedObjectCount;
         this.replica = replica;
         this.pacer = pacer;
     }
@@ -62,7 +84,7 @@ final class ObjectCheck {
         RemoteChain chain = replica.getChain();
         PageReference page = chain.findPage(offset);
         long limitOffset = page == null ? chain.remoteLog().endOffset() : page.endOffset();
-        return retryRead(limitOffset, () -> scrubber.coldReads.findEntry(chain, offset))
+        return retryRead(limitOffset, () -> coldReads.findEntry(chain, offset))
                 .thenCompose(entry -> {
                     if (entry.isEmpty()) {
                         return CompletableFuture.completedFuture(new Progress(limitOffset));
@@ -97,16 +119,17 @@ final class ObjectCheck {
     private CompletableFuture<Void> verifyObject(String key, RemoteSegment entry) {
         ObjectReader reader = new PacedReader(entry.endOffset());
         return SegmentFooter.readCommittedFooter(reader, key, entry)
-                .thenCompose(footer -> SegmentCheck.checkContents(reader, scrubber.context.codec(), footer))
-                .thenRun(scrubber.checkedObjectCount::increment);
+                .thenCompose(footer -> SegmentCheck.checkContents(reader, codec, footer))
+                .thenRun(checkedObjectCount::increment);
     }
 
     private CompletableFuture<Void> repairObject(String key, RemoteSegment entry, Throwable damage) {
-        return ObjectRepair.repairObject(scrubber.uploadResources, replica, entry, new PacedReader(entry.endOffset()))
+        return objectRepair
+                .repairObject(replica, entry, new PacedReader(entry.endOffset()))
                 .thenCompose(_ -> verifyObject(key, entry))
                 .whenComplete((_, error) -> {
                     if (error == null) {
-                        scrubber.repairedObjectCount.increment();
+                        repairedObjectCount.increment();
                         LOG.warn(
                                 "Repaired key={} from the local segment. The damage was: {}", key, damage.getMessage());
                     } else {
@@ -143,7 +166,7 @@ final class ObjectCheck {
         AtomicInteger attemptCount = new AtomicInteger();
         return Futures.retryOperation(
                 replica.getEventLoop(),
-                scrubber.context.createBackoff(),
+                retryPolicy.createBackoff(),
                 read,
                 error -> StoreHealth.indicatesDamage(error)
                         && isRetained(endOffset)
@@ -151,7 +174,7 @@ final class ObjectCheck {
     }
 
     private final class PacedReader implements ObjectReader {
-        private final ObjectReader delegate = scrubber.coldReads.createObjectReader(Scrubber.CLIENT_KEY);
+        private final ObjectReader delegate = coldReads.createObjectReader(Scrubber.CLIENT_KEY);
         private final long endOffset;
 
         PacedReader(long endOffset) {
@@ -170,7 +193,7 @@ final class ObjectCheck {
 
         /** A small read counts as a whole chunk, which bounds the rate of requests too. */
         private <T> CompletableFuture<T> startRead(int length, Supplier<CompletableFuture<T>> read) {
-            int chargedBytes = Math.max(length, scrubber.context.config().chunkBytes());
+            int chargedBytes = Math.max(length, chunkBytes);
             return retryRead(endOffset, () -> pacer.startRead(replica.getEventLoop(), chargedBytes, read));
         }
     }

@@ -3,12 +3,15 @@ package io.tierlog.tiering.scrub;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.Clock;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.SegmentReader;
 import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.read.ColdReads;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +29,12 @@ import org.jspecify.annotations.Nullable;
  * over the objects starts at a random offset: restarts then still spread the checks over the whole history.
  */
 public final class ReplicaScrubber {
-    private final Scrubber scrubber;
+    private final ScrubConfig config;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final StoreHealth health;
+    private final ColdReads coldReads;
+    private final ReadPacer localPacer;
     private final TieringInputs replica;
     private final ObjectCheck newObjectCheck;
     private final ObjectCheck oldObjectCheck;
@@ -38,20 +47,33 @@ public final class ReplicaScrubber {
     private long nextLocalOffset;
     private long localPassEndOffset;
 
-    public ReplicaScrubber(Scrubber scrubber, TieringInputs replica) {
-        this.scrubber = scrubber;
+    ReplicaScrubber(
+            TieringInputs replica,
+            ScrubConfig config,
+            Clock clock,
+            RandomGenerator random,
+            StoreHealth health,
+            ColdReads coldReads,
+            ReadPacer localPacer,
+            ObjectCheck newObjectCheck,
+            ObjectCheck oldObjectCheck) {
         this.replica = replica;
-        Map<String, CompletableFuture<ObjectCheck.Progress>> runningChecks = new HashMap<>();
-        this.newObjectCheck = new ObjectCheck(scrubber, replica, scrubber.newObjectPacer, runningChecks);
-        this.oldObjectCheck = new ObjectCheck(scrubber, replica, scrubber.oldObjectPacer, runningChecks);
-        this.nextRemotePassNanos = computeDeadlineNanos(scrubber.config.getCheckDelay());
+        this.config = config;
+        this.clock = clock;
+        this.random = random;
+        this.health = health;
+        this.coldReads = coldReads;
+        this.localPacer = localPacer;
+        this.newObjectCheck = newObjectCheck;
+        this.oldObjectCheck = oldObjectCheck;
+        this.nextRemotePassNanos = computeDeadlineNanos(config.getCheckDelay());
         this.nextLocalPassNanos = nextRemotePassNanos;
     }
 
     /** Checks an object that any reader has found damaged. That repairs it, withdraws the report, or keeps it current. */
     @Nullable
     CompletableFuture<?> recheckDamage() {
-        List<String> damagedKeys = scrubber.context.health().getDamagedObjects();
+        List<String> damagedKeys = health.getDamagedObjects();
         recheckNanosByKey.keySet().retainAll(damagedKeys);
         for (String key : damagedKeys) {
             ObjectKeys.ParsedKey parsedKey = ObjectKeys.parseKey(key);
@@ -59,7 +81,7 @@ public final class ReplicaScrubber {
             if (parsedKey != null
                     && parsedKey.partitionId().equals(replica.getPartitionId())
                     && (recheckNanos == null || hasPassed(recheckNanos))) {
-                recheckNanosByKey.put(key, computeDeadlineNanos(scrubber.config.getCheckDelay()));
+                recheckNanosByKey.put(key, computeDeadlineNanos(config.getCheckDelay()));
                 long offset = Math.max(
                         parsedKey.upload().startOffset(), replica.getRemoteLog().logStartOffset());
                 return newObjectCheck.checkObject(offset, Long.MAX_VALUE);
@@ -79,7 +101,7 @@ public final class ReplicaScrubber {
                 || clusterTimeMs < nextNewCheckTimeMs) {
             return null;
         }
-        long delayMs = scrubber.config.getCheckDelay().toMillis();
+        long delayMs = config.getCheckDelay().toMillis();
         return newObjectCheck.checkObject(offset, clusterTimeMs - delayMs).thenAccept(progress -> {
             nextNewOffset = progress.nextOffset();
             nextNewCheckTimeMs = progress.deferredCommitTimeMs().orElse(-delayMs) + delayMs;
@@ -112,7 +134,7 @@ public final class ReplicaScrubber {
     CompletableFuture<?> checkLocalSegment() {
         LocalLog log = replica.getLog();
         if (nextLocalOffset >= localPassEndOffset && hasPassed(nextLocalPassNanos)) {
-            nextLocalPassNanos = computeDeadlineNanos(scrubber.config.getLocalInterval());
+            nextLocalPassNanos = computeDeadlineNanos(config.getLocalInterval());
             nextLocalOffset = 0;
             localPassEndOffset = log.getHighWatermark();
         }
@@ -123,8 +145,7 @@ public final class ReplicaScrubber {
             return null;
         }
         OffsetRange offsets = new OffsetRange(segment.getStartOffset(), segment.getEndOffset());
-        int readBytes = (int) Math.min(
-                segment.getSizeBytes(), scrubber.context.config().coldReads().maxRangeBytes());
+        int readBytes = (int) Math.min(segment.getSizeBytes(), coldReads.getMaxReadBytes());
         nextLocalOffset = offsets.endOffset();
         return log.openSegment(segment, offsets.endOffset())
                 .thenCompose(reader -> readLocalBatches(reader, offsets, readBytes))
@@ -144,11 +165,8 @@ public final class ReplicaScrubber {
             batches.release();
             return endOffset;
         };
-        return scrubber.localPacer
-                .startRead(
-                        replica.getEventLoop(),
-                        maxBytes,
-                        () -> scrubber.coldReads.runLocalTask(Scrubber.CLIENT_KEY, read))
+        return localPacer
+                .startRead(replica.getEventLoop(), maxBytes, () -> coldReads.runLocalTask(Scrubber.CLIENT_KEY, read))
                 .thenCompose(nextOffset -> nextOffset < offsets.endOffset()
                         ? readLocalBatches(reader, new OffsetRange(nextOffset, offsets.endOffset()), maxBytes)
                         : CompletableFuture.completedFuture(null));
@@ -157,23 +175,22 @@ public final class ReplicaScrubber {
     private void startRemotePass() {
         RemoteLog remoteLog = replica.getRemoteLog();
         if (remoteLog.logStartOffset() < remoteLog.endOffset()) {
-            nextRemotePassNanos = computeDeadlineNanos(scrubber.config.interval());
-            long firstOffset =
-                    scrubber.context.environment().random().nextLong(remoteLog.logStartOffset(), remoteLog.endOffset());
+            nextRemotePassNanos = computeDeadlineNanos(config.interval());
+            long firstOffset = random.nextLong(remoteLog.logStartOffset(), remoteLog.endOffset());
             uncheckedRemoteRanges.add(new OffsetRange(firstOffset, remoteLog.endOffset()));
             if (remoteLog.logStartOffset() < firstOffset) {
                 uncheckedRemoteRanges.add(new OffsetRange(remoteLog.logStartOffset(), firstOffset));
             }
         } else {
-            nextRemotePassNanos = computeDeadlineNanos(scrubber.config.getLocalInterval());
+            nextRemotePassNanos = computeDeadlineNanos(config.getLocalInterval());
         }
     }
 
     private long computeDeadlineNanos(Duration delay) {
-        return scrubber.context.getMonotonicNanos() + delay.toNanos();
+        return clock.getMonotonicNanos() + delay.toNanos();
     }
 
     private boolean hasPassed(long deadlineNanos) {
-        return scrubber.context.getMonotonicNanos() - deadlineNanos >= 0;
+        return clock.getMonotonicNanos() - deadlineNanos >= 0;
     }
 }

@@ -1,6 +1,7 @@
 package io.tierlog.tiering.scrub;
 
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.tiering.health.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -19,6 +20,7 @@ final class ScrubLoop {
 
     private final EventLoop loop;
     private final ScrubConfig config;
+    private final RetryPolicy retryPolicy;
     private final Collection<? extends ScrubbedReplica> replicas;
     private final BooleanSupplier isSuspended;
     private final Check check;
@@ -28,11 +30,13 @@ final class ScrubLoop {
     ScrubLoop(
             EventLoop loop,
             ScrubConfig config,
+            RetryPolicy retryPolicy,
             Collection<? extends ScrubbedReplica> replicas,
             BooleanSupplier isSuspended,
             Check check) {
         this.loop = loop;
         this.config = config;
+        this.retryPolicy = retryPolicy;
         this.replicas = replicas;
         this.isSuspended = isSuspended;
         this.check = check;
@@ -53,10 +57,10 @@ final class ScrubLoop {
                     replica.isClosed() || isSuspended.getAsBoolean() ? null : check.startCheck(replica.getScrubber());
             if (result != null) {
                 roundHadWork = true;
-                loop.handleCompletion(
-                        result,
-                        _ -> startNextCheck(),
-                        _ -> loop.schedule(config.getPollInterval(), this::startNextCheck));
+                loop.handleCompletion(result, _ -> startNextCheck(), error -> {
+                    retryPolicy.recordFailure("A background check", replica.getPartitionId(), error);
+                    loop.schedule(config.getPollInterval(), this::startNextCheck);
+                });
                 return;
             }
         }

@@ -4,6 +4,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
 import java.time.Duration;
 import java.util.HashSet;
@@ -18,19 +19,25 @@ import java.util.UUID;
 public final class LeaderUploads {
     private static final Duration ABORT_RETRY_DELAY = Duration.ofSeconds(1);
 
-    private final UploadResources resources;
+    private final UploadClient client;
     private final TieringInputs replica;
     private final int leaderEpoch;
     private final SegmentUploader segmentUploader;
     private final PageSealer pageSealer;
     private final Set<UUID> abortingObjectIds = new HashSet<>();
 
-    public LeaderUploads(UploadResources resources, ColdReads coldReads, TieringInputs replica, int leaderEpoch) {
-        this.resources = resources;
+    public LeaderUploads(
+            UploadResources resources,
+            UploadClient client,
+            RetryPolicy retryPolicy,
+            ColdReads coldReads,
+            TieringInputs replica,
+            int leaderEpoch) {
+        this.client = client;
         this.replica = replica;
         this.leaderEpoch = leaderEpoch;
-        this.segmentUploader = new SegmentUploader(resources, replica, leaderEpoch);
-        this.pageSealer = new PageSealer(resources, coldReads, replica, leaderEpoch);
+        this.segmentUploader = new SegmentUploader(resources, client, replica, leaderEpoch);
+        this.pageSealer = new PageSealer(resources, client, retryPolicy, coldReads, replica, leaderEpoch);
     }
 
     /** Starts whatever the current log and metadata allow. */
@@ -60,10 +67,9 @@ public final class LeaderUploads {
             replica.requestEvaluation();
         });
         loop.handleCompletion(
-                resources
-                        .context
-                        .controller()
-                        .sendRequest(new ControllerRequest.AbortUpload(replica.getPartitionId(), objectId)),
+                client.sendRequest(
+                        replica.getPartitionId(),
+                        new ControllerRequest.AbortUpload(replica.getPartitionId(), objectId)),
                 _ -> finishAttempt.run(),
                 _ -> finishAttempt.run());
     }

@@ -21,19 +21,26 @@ public final class ObjectRepair {
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
 
-    private ObjectRepair() {}
+    private final UploadResources resources;
+    private final UploadClient client;
+    private final BlockCodec codec;
+
+    public ObjectRepair(UploadResources resources, UploadClient client, BlockCodec codec) {
+        this.resources = resources;
+        this.client = client;
+        this.codec = codec;
+    }
 
     /** Called and completed on the replica's event loop, as are the calls of {@code reader}. */
-    public static CompletableFuture<?> repairObject(
-            UploadResources resources, TieringInputs replica, RemoteSegment entry, ObjectReader reader) {
+    public CompletableFuture<?> repairObject(TieringInputs replica, RemoteSegment entry, ObjectReader reader) {
         if (findLocalCopy(replica, entry) == null) {
             return createMissingCopyFailure();
         }
-        ObjectUpload upload = new ObjectUpload(resources.context, replica, entry.toUpload());
+        ObjectUpload upload = new ObjectUpload(client, replica, entry.toUpload());
         RepairInputs cachedInputs = resources.repairInputs.findInputs(entry.segmentId());
         CompletableFuture<RepairInputs> loadedInputs = cachedInputs != null
                 ? CompletableFuture.completedFuture(cachedInputs)
-                : readInputs(resources.context.codec(), reader, upload.getKey(), entry);
+                : readInputs(reader, upload.getKey(), entry);
         return loadedInputs.thenCompose(inputs -> {
             LocalSegment segment = findLocalCopy(replica, entry);
             if (segment == null) {
@@ -64,8 +71,7 @@ public final class ObjectRepair {
         return !replica.isClosed() && entry.endOffset() > replica.getRemoteLog().logStartOffset();
     }
 
-    private static CompletableFuture<RepairInputs> readInputs(
-            BlockCodec codec, ObjectReader reader, String key, RemoteSegment entry) {
+    private CompletableFuture<RepairInputs> readInputs(ObjectReader reader, String key, RemoteSegment entry) {
         return SegmentFooter.readCommittedFooter(reader, key, entry)
                 .thenCompose(footer -> footer.readProducerSnapshot(reader, codec)
                         .thenApply(snapshot -> new RepairInputs(snapshot, footer.computeDigest())))

@@ -1,7 +1,6 @@
 package io.tierlog.tiering.upload;
 
 import io.tierlog.common.Backoff;
-import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.OpenUpload;
@@ -10,8 +9,8 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ManifestPages;
-import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -19,18 +18,18 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Moves the older entries of one partition's chain into manifest pages, so that the metadata image stays small. The last
  * page is rewritten under a new key until it is full. Owned by the shard's event loop.
  */
 final class PageSealer {
-    private static final Logger LOG = LoggerFactory.getLogger(PageSealer.class);
+
     private static final int MAX_REWRITE_FAILURES = 8;
 
     private final UploadResources resources;
+    private final UploadClient client;
+    private final RetryPolicy retryPolicy;
     private final ColdReads coldReads;
     private final TieringInputs replica;
     private final int leaderEpoch;
@@ -39,37 +38,38 @@ final class PageSealer {
     private boolean waitingForRestart;
     private int failureCount;
 
-    PageSealer(UploadResources resources, ColdReads coldReads, TieringInputs replica, int leaderEpoch) {
+    PageSealer(
+            UploadResources resources,
+            UploadClient client,
+            RetryPolicy retryPolicy,
+            ColdReads coldReads,
+            TieringInputs replica,
+            int leaderEpoch) {
         this.resources = resources;
+        this.client = client;
+        this.retryPolicy = retryPolicy;
         this.coldReads = coldReads;
         this.replica = replica;
         this.leaderEpoch = leaderEpoch;
-        this.backoff = resources.context.createBackoff();
+        this.backoff = retryPolicy.createBackoff();
     }
 
     void evaluateState() {
-        TieringConfig config = resources.context.config();
+        UploadConfig config = resources.config;
         RemoteLog remoteLog = replica.getRemoteLog();
         int recentCount = remoteLog.segments().size();
-        if (currentUpload != null
-                || waitingForRestart
-                || recentCount < 3 * config.uploads().recentEntryCount()) {
+        if (currentUpload != null || waitingForRestart || recentCount < 3 * config.recentEntryCount()) {
             return;
         }
         List<RemoteSegment> sealedEntries = List.copyOf(remoteLog
                 .segments()
-                .subList(
-                        0,
-                        Math.min(
-                                recentCount - config.uploads().recentEntryCount(),
-                                config.uploads().pageEntryCount())));
+                .subList(0, Math.min(recentCount - config.recentEntryCount(), config.pageEntryCount())));
         PageReference lastPage =
                 remoteLog.pages().isEmpty() ? null : remoteLog.pages().getLast();
         // A last page that cannot be read must not stop the sealing, because the controller limits the recent entries.
         boolean replacesLastPage = lastPage != null
                 && failureCount < MAX_REWRITE_FAILURES
-                && lastPage.segmentCount() + sealedEntries.size()
-                        <= config.uploads().pageEntryCount();
+                && lastPage.segmentCount() + sealedEntries.size() <= config.pageEntryCount();
         sealPage(sealedEntries, replacesLastPage ? lastPage : null);
     }
 
@@ -87,8 +87,7 @@ final class PageSealer {
         long startOffset = replacedPage != null
                 ? replacedPage.startOffset()
                 : sealedEntries.getFirst().startOffset();
-        ObjectUpload upload =
-                new ObjectUpload(resources.context, replica, OpenUpload.Kind.MANIFEST_PAGE, leaderEpoch, startOffset);
+        ObjectUpload upload = client.createUpload(replica, OpenUpload.Kind.MANIFEST_PAGE, leaderEpoch, startOffset);
         currentUpload = upload;
         EventLoop loop = replica.getEventLoop();
         CompletableFuture<List<RemoteSegment>> replacedEntries = replacedPage == null
@@ -107,7 +106,7 @@ final class PageSealer {
                     replica.requestEvaluation();
                 },
                 error -> {
-                    LOG.debug("The manifest page with key={} is abandoned: {}", upload.getKey(), error.toString());
+                    retryPolicy.recordFailure("The sealing of a manifest page", replica.getPartitionId(), error);
                     currentUpload = null;
                     failureCount++;
                     waitingForRestart = true;
@@ -130,8 +129,6 @@ final class PageSealer {
                 new ControllerRequest.CommitPage(replica.getPartitionId(), page.reference(), replacedPageId);
         return upload.beginUpload()
                 .thenCompose(_ -> upload.putObject(ByteBuffer.wrap(page.content())))
-                .thenCompose(_ -> upload.retryCall(
-                        () -> resources.context.controller().sendRequest(commit),
-                        error -> !(error instanceof RequestException)));
+                .thenCompose(_ -> upload.sendRequest(commit));
     }
 }

@@ -9,13 +9,11 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.SegmentEncoder;
 import io.tierlog.objectformat.SegmentFooter;
-import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.UploadedPart;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.tiering.context.TieringContext;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.limit.BufferPool;
 import io.tierlog.tiering.limit.FairBudget;
@@ -39,7 +37,7 @@ final class SegmentTransfer {
     private final UploadResources resources;
     private final TieringInputs replica;
     private final EventLoop loop;
-    private final ObjectStore store;
+
     private final ObjectUpload upload;
     private final SegmentEncoder encoder;
     private final int partBytes;
@@ -58,12 +56,12 @@ final class SegmentTransfer {
             long batchBytes,
             SegmentEncoder.Source source,
             @Nullable RepairInputs repairInputs) {
-        TieringContext context = resources.context;
+
         OpenUpload descriptor = upload.getDescriptor();
         this.resources = resources;
         this.replica = replica;
         this.loop = replica.getEventLoop();
-        this.store = context.store();
+
         this.upload = upload;
         this.producerSnapshot = source.producerSnapshot();
         this.repairInputs = repairInputs;
@@ -73,9 +71,9 @@ final class SegmentTransfer {
                 descriptor.objectId(),
                 descriptor.uploaderEpoch(),
                 descriptor.startOffset());
-        this.encoder = new SegmentEncoder(context.codec(), context.config().chunkBytes(), identity, source);
+        this.encoder = resources.createEncoder(identity, source);
         this.partBytes = (int) Math.min(
-                context.config().uploads().partBytes(),
+                resources.config.partBytes(),
                 SegmentEncoder.computeMaxObjectBytes(batchBytes, source.producerSnapshot().length));
     }
 
@@ -149,7 +147,7 @@ final class SegmentTransfer {
 
     private void createMultipartUpload(Part firstPart) {
         loop.handleCompletion(
-                upload.retryStoreCall(() -> store.createMultipartUpload(upload.getKey()), error -> {
+                upload.retryStoreCall(store -> store.createMultipartUpload(upload.getKey()), error -> {
                     creationOutcomeUnknown = creationOutcomeUnknown
                             || !(hasReason(error, Reason.THROTTLED) || hasReason(error, Reason.ACCESS_DENIED));
                     return true;
@@ -171,7 +169,7 @@ final class SegmentTransfer {
     private void uploadPart(MultipartUpload target, Part part) {
         int partNumber = uploadedParts.size() + 1;
         CompletableFuture<UploadedPart> uploadedPart = upload.retryStoreCall(
-                        () -> store.uploadPart(
+                        store -> store.uploadPart(
                                 target, partNumber, part.content().nioBuffer()),
                         error -> !hasReason(error, Reason.NOT_FOUND))
                 .whenComplete((_, error) -> {
@@ -194,7 +192,7 @@ final class SegmentTransfer {
         List<UploadedPart> parts =
                 uploadedParts.stream().map(CompletableFuture::resultNow).toList();
         return upload.retryStoreCall(
-                () -> store.completeMultipartUpload(target, parts),
+                store -> store.completeMultipartUpload(target, parts),
                 error -> !hasReason(error, Reason.NOT_FOUND) && ++completionAttemptCount < MAX_COMPLETION_ATTEMPTS);
     }
 
@@ -225,7 +223,7 @@ final class SegmentTransfer {
         upload.cancelUpload();
         if (result.completeExceptionally(Futures.unwrapCause(error)) && multipartUpload != null) {
             // The controller's deletion job repeats this, but may have finished before a paused broker got here.
-            store.abortMultipartUpload(multipartUpload);
+            upload.abortMultipartUpload(multipartUpload);
         }
     }
 }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Uploads the committed, closed segments of one partition in one leader epoch, several at a time, and commits them in
- * order. Owned by the shard's event loop. Only the metadata says what is committed; a response never does.
+ * order. Owned by the shard's event loop. A segment counts as committed only when the image has it, never on a response.
  */
 final class SegmentUploader {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentUploader.class);
@@ -48,6 +48,7 @@ final class SegmentUploader {
     }
 
     private final UploadResources resources;
+    private final UploadClient client;
     private final TieringInputs replica;
     private final int leaderEpoch;
     private final ArrayDeque<PendingSegment> window = new ArrayDeque<>();
@@ -55,11 +56,12 @@ final class SegmentUploader {
     private boolean commitsPaused;
     private long misalignedOffset = -1;
 
-    SegmentUploader(UploadResources resources, TieringInputs replica, int leaderEpoch) {
+    SegmentUploader(UploadResources resources, UploadClient client, TieringInputs replica, int leaderEpoch) {
         this.resources = resources;
+        this.client = client;
         this.replica = replica;
         this.leaderEpoch = leaderEpoch;
-        this.commitBackoff = resources.context.createBackoff();
+        this.commitBackoff = client.createBackoff();
     }
 
     void evaluateState() {
@@ -112,7 +114,7 @@ final class SegmentUploader {
                 }
                 return;
             }
-            window.add(new PendingSegment(segment, resources.context.createBackoff()));
+            window.add(new PendingSegment(segment, client.createBackoff()));
         }
     }
 
@@ -134,8 +136,7 @@ final class SegmentUploader {
             scheduleRestart(pending);
             return;
         }
-        ObjectUpload upload =
-                new ObjectUpload(resources.context, replica, OpenUpload.Kind.SEGMENT, leaderEpoch, pending.startOffset);
+        ObjectUpload upload = client.createUpload(replica, OpenUpload.Kind.SEGMENT, leaderEpoch, pending.startOffset);
         pending.upload = upload;
         EventLoop loop = replica.getEventLoop();
         loop.handleCompletion(
@@ -160,11 +161,14 @@ final class SegmentUploader {
         if (!window.contains(pending)) {
             return;
         }
-        LOG.warn(
-                "The upload of partition={}, startOffset={} restarts under a new key: {}",
-                replica.getPartitionId(),
-                pending.startOffset,
-                error.toString());
+        // UploadClient has logged a refused request, at a limited rate.
+        if (!(error instanceof RequestException)) {
+            LOG.warn(
+                    "The upload of partition={}, startOffset={} restarts under a new key: {}",
+                    replica.getPartitionId(),
+                    pending.startOffset,
+                    error.toString());
+        }
         resources.restartCount.increment();
         cancelUpload(pending);
         scheduleRestart(pending);
@@ -185,10 +189,9 @@ final class SegmentUploader {
         pending.commitSent = true;
         replica.getEventLoop()
                 .handleCompletion(
-                        resources
-                                .context
-                                .controller()
-                                .sendRequest(new ControllerRequest.CommitSegment(replica.getPartitionId(), entry)),
+                        client.sendRequest(
+                                replica.getPartitionId(),
+                                new ControllerRequest.CommitSegment(replica.getPartitionId(), entry)),
                         _ -> {},
                         error -> {
                             pending.commitSent = false;

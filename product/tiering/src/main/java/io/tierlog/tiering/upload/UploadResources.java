@@ -1,9 +1,12 @@
 package io.tierlog.tiering.upload;
 
 import io.tierlog.common.Metrics;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
-import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.objectformat.BlockCodec;
+import io.tierlog.objectformat.SegmentEncoder;
+import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.tiering.limit.BufferPool;
 import io.tierlog.tiering.limit.FairBudget;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,7 +20,7 @@ public final class UploadResources {
     /** A large segment takes several slots, so that few large segments share the bandwidth and each finishes soon. */
     private static final int MAX_SEGMENT_SLOT_COUNT = 6;
 
-    final TieringContext context;
+    final UploadConfig config;
     final FairBudget slots = new FairBudget(SLOT_COUNT, PARTITION_SLOT_COUNT);
     final FairBudget memory;
     final BufferPool buffers;
@@ -28,23 +31,33 @@ public final class UploadResources {
     final LongAdder restartCount;
     final LongAdder pageCount;
 
+    private final BlockCodec codec;
+    private final int chunkBytes;
     private final BooleanSupplier hasUploadPriority;
     private final Worker normalWorker;
     private final Worker priorityWorker;
 
     /** Creates the resources; while {@code hasUploadPriority} holds, segments are encoded at the live path's priority. */
-    public UploadResources(TieringContext context, BooleanSupplier hasUploadPriority) {
-        this.context = context;
+    public UploadResources(
+            NodeEnvironment environment,
+            UploadConfig config,
+            int chunkBytes,
+            BlockCodec codec,
+            long repairCacheBytes,
+            BooleanSupplier hasUploadPriority) {
+        this.config = config;
+        this.chunkBytes = chunkBytes;
+        this.codec = codec;
         this.hasUploadPriority = hasUploadPriority;
-        long memoryBytes = context.config().uploads().memoryBytes();
+        long memoryBytes = config.memoryBytes();
         this.memory = new FairBudget(memoryBytes, memoryBytes / 2);
-        this.buffers = new BufferPool(context.environment().allocator(), memoryBytes);
-        this.repairInputs = new RepairInputs.Cache(context.config().coldReads().indexCacheBytes() / 2);
-        Threads threads = context.environment().threads();
+        this.buffers = new BufferPool(environment.allocator(), memoryBytes);
+        this.repairInputs = new RepairInputs.Cache(repairCacheBytes);
+        Threads threads = environment.threads();
         int threadCount = Math.clamp(threads.getProcessorCount() / 2, 2, 8);
         this.normalWorker = threads.createWorker("upload", threadCount, Threads.Priority.BACKGROUND);
         this.priorityWorker = threads.createWorker("upload-priority", threadCount, Threads.Priority.LIVE);
-        Metrics metrics = context.environment().metrics();
+        Metrics metrics = environment.metrics();
         this.segmentCount =
                 metrics.createCounter("tiering_uploaded_segments_total", "Segment objects written to the store.");
         this.batchBytes =
@@ -59,7 +72,11 @@ public final class UploadResources {
     }
 
     int computeSlotCount(long segmentBytes) {
-        return Math.clamp(segmentBytes / context.config().uploads().partBytes(), 1, MAX_SEGMENT_SLOT_COUNT);
+        return Math.clamp(segmentBytes / config.partBytes(), 1, MAX_SEGMENT_SLOT_COUNT);
+    }
+
+    SegmentEncoder createEncoder(SegmentFooter.Identity identity, SegmentEncoder.Source source) {
+        return new SegmentEncoder(codec, chunkBytes, identity, source);
     }
 
     Worker selectWorker() {

@@ -48,7 +48,7 @@ final class BucketStep {
 
     BucketStep(HistoryVerifier verifier, UUID clusterId, Supplier<CompletableFuture<MetadataImage>> confirmImage) {
         this.verifier = verifier;
-        this.store = verifier.context.store();
+        this.store = verifier.store;
         this.prefix = ObjectKeys.formatClusterPrefix(clusterId);
         this.confirmImage = confirmImage;
     }

@@ -168,7 +168,7 @@ final class ChainStep {
     private CompletableFuture<Optional<Damage>> checkSegment(RemoteSegment entry) {
         String key = chain.formatSegmentKey(entry);
         return SegmentFooter.readCommittedFooter(verifier.reader, key, entry)
-                .thenCompose(footer -> SegmentCheck.checkContents(verifier.reader, verifier.context.codec(), footer))
+                .thenCompose(footer -> SegmentCheck.checkContents(verifier.reader, verifier.codec, footer))
                 .thenApply(_ -> Optional.<Damage>empty())
                 .exceptionallyCompose(
                         error -> classifyFailure(entry, key, error).thenApply(Optional::of));

@@ -5,9 +5,10 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.tiering.context.TieringContext;
+import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -25,13 +26,18 @@ public final class HistoryVerifier {
     private static final String CLIENT_KEY = "verify";
     private static final int MAX_ATTEMPTS = 8;
 
-    final TieringContext context;
+    final ObjectStore store;
+    final BlockCodec codec;
+    private final RetryPolicy retryPolicy;
     final EventLoop loop;
     final ColdReads coldReads;
     final ObjectReader reader = new RetryingReader();
 
-    public HistoryVerifier(TieringContext context, EventLoop loop, ColdReads coldReads) {
-        this.context = context;
+    public HistoryVerifier(
+            ObjectStore store, BlockCodec codec, RetryPolicy retryPolicy, EventLoop loop, ColdReads coldReads) {
+        this.store = store;
+        this.codec = codec;
+        this.retryPolicy = retryPolicy;
         this.loop = loop;
         this.coldReads = coldReads;
     }
@@ -68,12 +74,12 @@ public final class HistoryVerifier {
         return Futures.startOn(
                 loop,
                 () -> Futures.retryOperation(
-                        loop, context.createBackoff(), call, _ -> attemptCount.incrementAndGet() < MAX_ATTEMPTS));
+                        loop, retryPolicy.createBackoff(), call, _ -> attemptCount.incrementAndGet() < MAX_ATTEMPTS));
     }
 
     /** Returns the size of the object {@code key}, or nothing if it does not exist. */
     CompletableFuture<OptionalLong> findObjectSize(String key) {
-        return retryCall(() -> context.store().listObjects(key, null))
+        return retryCall(() -> store.listObjects(key, null))
                 .thenApply(page -> page.objects().stream()
                         .filter(object -> object.key().equals(key))
                         .mapToLong(ObjectStore.ObjectSummary::sizeBytes)

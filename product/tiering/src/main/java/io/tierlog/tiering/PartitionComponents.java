@@ -1,0 +1,69 @@
+package io.tierlog.tiering;
+
+import io.tierlog.common.Metrics;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.health.RetryPolicy;
+import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.read.ReplicaReader;
+import io.tierlog.tiering.retention.LocalEviction;
+import io.tierlog.tiering.retention.RemoteRetention;
+import io.tierlog.tiering.scrub.ReplicaScrubber;
+import io.tierlog.tiering.scrub.Scrubber;
+import io.tierlog.tiering.upload.LeaderUploads;
+import io.tierlog.tiering.upload.UploadClient;
+import io.tierlog.tiering.upload.UploadResources;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Creates the components of each replica's tiering from the services that one broker's shards share. Thread-safe. */
+final class PartitionComponents {
+    private final ControllerClient controller;
+    private final StoreHealth health;
+    private final RetryPolicy retryPolicy;
+    private final ColdReads coldReads;
+    private final UploadResources uploadResources;
+    private final UploadClient uploadClient;
+    private final Scrubber scrubber;
+    private final LongAdder evictedBytes;
+
+    PartitionComponents(
+            ControllerClient controller,
+            StoreHealth health,
+            RetryPolicy retryPolicy,
+            ColdReads coldReads,
+            UploadResources uploadResources,
+            UploadClient uploadClient,
+            Scrubber scrubber,
+            Metrics metrics) {
+        this.controller = controller;
+        this.health = health;
+        this.retryPolicy = retryPolicy;
+        this.coldReads = coldReads;
+        this.uploadResources = uploadResources;
+        this.uploadClient = uploadClient;
+        this.scrubber = scrubber;
+        this.evictedBytes = metrics.createCounter(
+                "tiering_evicted_bytes_total", "Bytes of local segments deleted after their upload.");
+    }
+
+    ReplicaReader createReader(TieringInputs replica) {
+        return new ReplicaReader(retryPolicy, coldReads, replica);
+    }
+
+    LocalEviction createEviction(TieringInputs replica) {
+        return new LocalEviction(health, retryPolicy, coldReads, replica, evictedBytes);
+    }
+
+    ReplicaScrubber createScrubber(TieringInputs replica) {
+        return scrubber.createReplicaScrubber(replica);
+    }
+
+    LeaderUploads createUploads(TieringInputs replica, int leaderEpoch) {
+        return new LeaderUploads(uploadResources, uploadClient, retryPolicy, coldReads, replica, leaderEpoch);
+    }
+
+    RemoteRetention createRetention(TieringInputs replica, int leaderEpoch) {
+        return new RemoteRetention(controller, retryPolicy, coldReads, replica, leaderEpoch);
+    }
+}
