@@ -1,5 +1,6 @@
 package io.tierlog.broker;
 
+import io.tierlog.broker.admin.LeadershipHandover;
 import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.broker.control.MetadataClientConfig;
 import io.tierlog.common.io.EventLoop;
@@ -9,10 +10,11 @@ import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.replication.ReplicationContext;
 import io.tierlog.replication.ShardReplication;
+import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.storage.DiskStorage;
 import io.tierlog.storage.LocalStorage;
+import io.tierlog.storage.LogStore;
 import io.tierlog.tiering.BrokerTiering;
 import io.tierlog.tiering.ShardTiering;
 import java.io.IOException;
@@ -74,28 +76,33 @@ public final class Broker {
                 this::distributeImage);
         this.tiering = new BrokerTiering(environment, config.tiering(), objectStore, metadataClient, storage);
         this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
+        RangeReader rangeReader = new RangeReader(
+                diskReader, Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes()));
         for (int index = 0; index < config.shardCount(); index++) {
-            ShardTiering shardTiering = tiering.createShardTiering(loops.get(index));
-            shards.add(new Shard(
-                    index,
-                    new ReplicationContext(
-                            config.brokerId(),
-                            environment,
-                            loops.get(index),
-                            storage.getLogStore(index),
-                            metadataClient,
-                            diskReader,
-                            shardTiering::getDiskPressure,
-                            Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes()),
-                            config.replicationCompression()),
-                    shardTiering,
-                    config));
+            EventLoop loop = loops.get(index);
+            LogStore logStore = storage.getLogStore(index);
+            ShardTiering shardTiering = tiering.createShardTiering(loop);
+            ShardReplication replication = new ShardReplication(
+                    config.brokerId(),
+                    environment,
+                    loop,
+                    logStore,
+                    metadataClient,
+                    rangeReader,
+                    shardTiering::getDiskPressure,
+                    config.replicationCompression());
+            shards.add(new Shard(index, config, environment, loop, logStore, shardTiering, replication));
         }
-        shards.forEach(shard -> logServices.add(new RoutingLogService(shard, shard.getLoop(), shards)));
+        shards.forEach(shard ->
+                logServices.add(new RoutingLogService(environment, metadataClient, shard, shard.getLoop(), shards)));
         if (environment.threads().getProcessorCount() >= 2 * shards.size()) {
             for (Shard shard : shards) {
                 logServices.add(new RoutingLogService(
-                        shard, environment.threads().createEventLoop("connections-" + shard.getIndex()), shards));
+                        environment,
+                        metadataClient,
+                        shard,
+                        environment.threads().createEventLoop("connections-" + shard.getIndex()),
+                        shards));
             }
         }
     }
@@ -169,15 +176,20 @@ public final class Broker {
             }
         }));
         CompletableFuture.allOf(shards.stream()
-                        .map(shard -> shard.callOnShard(() -> LeadershipHandover.resignInBatches(shard)))
+                        .map(shard -> shard.callOnShard(() -> LeadershipHandover.resignInBatches(
+                                shard.getLoop(),
+                                metadataClient,
+                                shard.getReplicas().stream()
+                                        .map(Replica::getServedPartition)
+                                        .toList())))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(ignored -> metadataClient.requestShutdown())
                 .thenRun(() -> handover.complete(null));
         CompletableFuture<Void> redirection = new CompletableFuture<>();
         handover.thenRun(() -> loop.execute(() -> loop.schedule(REDIRECT_PERIOD, () -> redirection.complete(null))));
         return redirection.thenCompose(ignored -> CompletableFuture.allOf(shards.stream()
-                .map(shard ->
-                        shard.callOnShard(() -> shard.getContext().logStore().writeCheckpoint()))
+                .map(shard -> shard.callOnShard(
+                        () -> storage.getLogStore(shard.getIndex()).writeCheckpoint()))
                 .toArray(CompletableFuture<?>[]::new)));
     }
 

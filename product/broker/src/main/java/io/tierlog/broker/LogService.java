@@ -1,6 +1,9 @@
 package io.tierlog.broker;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.admin.ListedOffset;
+import io.tierlog.broker.fetch.ReadSession;
+import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -19,22 +22,6 @@ import java.util.function.Consumer;
  * Futures complete on any thread, and fail with {@link RequestException}. A leader epoch of -1 is not checked.
  */
 public interface LogService {
-    /** Receives the outcome of an append, exactly once. */
-    interface AppendCallback {
-        /**
-         * Reports success.
-         *
-         * @param logAppendTimeMs -1 unless the topic uses log append time
-         * @param throttleTimeMs how long the connection must send nothing more, because of disk pressure
-         */
-        void onAppended(long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs);
-
-        void onFailed(RequestException failure);
-    }
-
-    /** The answer to ListOffsets; each field is -1 if there is no such value. */
-    record ListedOffset(long offset, long timestamp, int leaderEpoch) {}
-
     int getShardIndex();
 
     EventLoop getEventLoop();

@@ -1,14 +1,27 @@
 package io.tierlog.broker;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.admin.LeaderRequest;
+import io.tierlog.broker.admin.ListedOffset;
+import io.tierlog.broker.admin.LogAdministration;
+import io.tierlog.broker.admin.OffsetQueries;
+import io.tierlog.broker.fetch.ReadSession;
+import io.tierlog.broker.fetch.ShardReads;
+import io.tierlog.broker.fetch.ShardedReadSession;
+import io.tierlog.broker.routing.ShardLink;
+import io.tierlog.broker.write.AppendCallback;
+import io.tierlog.broker.write.AppendOperation;
+import io.tierlog.broker.write.AppendQueue;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.storage.batch.BatchValidator;
 import io.tierlog.storage.batch.TimestampRange;
 import io.tierlog.tiering.OffsetLocation;
@@ -30,18 +43,30 @@ final class RoutingLogService implements LogService {
     /** OffsetForLeaderEpoch carries no timeout of its own. */
     private static final int EPOCH_END_TIMEOUT_MS = 5_000;
 
+    private final NodeEnvironment environment;
+    private final ControllerClient controller;
     private final Shard shard;
-    private final List<ShardLink> links;
+    private final List<Shard> shards;
+    private final List<ShardLink<AppendQueue>> appendLinks;
+    private final List<ShardLink<ShardReads>> readLinks;
     private final BatchValidator validator = new BatchValidator();
     private final EventLoop loop;
     private final List<Consumer<MetadataImage>> imageListeners = new CopyOnWriteArrayList<>();
     private @Nullable MetadataImage image;
 
-    RoutingLogService(Shard shard, EventLoop loop, List<Shard> shards) {
+    RoutingLogService(
+            NodeEnvironment environment, ControllerClient controller, Shard shard, EventLoop loop, List<Shard> shards) {
+        this.environment = environment;
+        this.controller = controller;
         this.loop = loop;
         this.shard = shard;
-        this.links =
-                shards.stream().map(owner -> ShardLink.connectLoop(loop, owner)).toList();
+        this.shards = shards;
+        this.appendLinks = shards.stream()
+                .map(owner -> ShardLink.connectLoops(loop, owner.getLoop(), owner.getAppendQueue()))
+                .toList();
+        this.readLinks = shards.stream()
+                .map(owner -> appendLinks.get(owner.getIndex()).withOwner(owner.getReads()))
+                .toList();
     }
 
     /** Makes {@code newImage} current, and lets the shard apply it if this is the shard's own loop. */
@@ -96,7 +121,7 @@ final class RoutingLogService implements LogService {
             return;
         }
         new AppendOperation(
-                        getLink(partitionId),
+                        appendLinks.get(partitionId.getShardIndex(appendLinks.size())),
                         partitionId,
                         leaderEpoch,
                         records,
@@ -108,7 +133,7 @@ final class RoutingLogService implements LogService {
     }
 
     private void validateBatch(ByteBuf records, TopicConfig config) {
-        Clock clock = shard.getContext().environment().clock();
+        Clock clock = environment.clock();
         if (config.useLogAppendTime()) {
             validator.validateBatch(
                     records, config.maxMessageBytes(), clock.getWallClockMillis(), TimestampRange.UNLIMITED);
@@ -123,7 +148,13 @@ final class RoutingLogService implements LogService {
 
     @Override
     public ReadSession openReadSession(String clientKey) {
-        return new ShardedReadSession(shard, loop, links, clientKey);
+        return new ShardedReadSession(
+                environment.clock(),
+                environment.random(),
+                shard.getReplication().getPacing(),
+                loop,
+                readLinks,
+                clientKey);
     }
 
     @Override
@@ -160,32 +191,34 @@ final class RoutingLogService implements LogService {
                         partitionId,
                         -1,
                         timeoutMs,
-                        (LeaderRequest<Long> request) -> LogAdministration.flushPartition(request, stopWrites))
+                        (LeaderRequest<Long> request) -> LogAdministration.flushPartition(
+                                request,
+                                getOwner(partitionId).getReplica(partitionId).requireWriter(-1),
+                                stopWrites))
                 .thenAccept(remoteEndOffset -> {});
     }
 
     @Override
     public CompletableFuture<OffsetLocation> locateOffset(PartitionId partitionId, long offset) {
-        Shard owner = getLink(partitionId).owner();
+        Shard owner = getOwner(partitionId);
         return owner.callOnShard(
-                () -> owner.getReplica(partitionId).getTieredLog().locateOffset(offset));
+                () -> owner.getReplica(partitionId).getTiering().locateOffset(offset));
     }
 
     @Override
     public CompletableFuture<RetentionPreview> previewRetention(PartitionId partitionId, TopicConfig config) {
-        Shard owner = getLink(partitionId).owner();
+        Shard owner = getOwner(partitionId);
         return owner.callOnShard(() -> {
             Replica replica = owner.getReplica(partitionId);
-            replica.checkLeader(-1);
-            return replica.getTieredLog().previewRetention(config);
+            replica.getServedPartition().checkLeader(-1);
+            return replica.getTiering().previewRetention(config);
         });
     }
 
     @Override
     public CompletableFuture<List<ReplicaStatus>> describeReplicas() {
         CompletableFuture<List<ReplicaStatus>> result = CompletableFuture.completedFuture(List.of());
-        for (ShardLink link : links) {
-            Shard owner = link.owner();
+        for (Shard owner : shards) {
             result = result.thenCombine(
                     owner.callOnShard(() -> CompletableFuture.completedFuture(
                             owner.getReplicas().stream().map(Replica::getStatus).toList())),
@@ -197,12 +230,12 @@ final class RoutingLogService implements LogService {
 
     private <T> CompletableFuture<T> runLeaderRequest(
             PartitionId partitionId, int leaderEpoch, int timeoutMs, Consumer<LeaderRequest<T>> operation) {
-        Shard owner = getLink(partitionId).owner();
-        return owner.callOnShard(
-                () -> LeaderRequest.runRequest(owner.getReplica(partitionId), leaderEpoch, timeoutMs, operation));
+        Shard owner = getOwner(partitionId);
+        return owner.callOnShard(() -> LeaderRequest.runRequest(
+                owner.getLoop(), controller, owner.getPartition(partitionId), leaderEpoch, timeoutMs, operation));
     }
 
-    private ShardLink getLink(PartitionId partitionId) {
-        return links.get(partitionId.getShardIndex(links.size()));
+    private Shard getOwner(PartitionId partitionId) {
+        return shards.get(partitionId.getShardIndex(shards.size()));
     }
 }

@@ -1,15 +1,21 @@
 package io.tierlog.broker;
 
+import io.tierlog.broker.fetch.ShardReads;
+import io.tierlog.broker.partition.PartitionLookup;
+import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.broker.write.AppendQueue;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
-import io.tierlog.replication.ReplicationContext;
 import io.tierlog.replication.ShardReplication;
+import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LogStore;
 import io.tierlog.tiering.ShardTiering;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -24,44 +30,52 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One event loop and the replicas that it owns. Only {@link #callOnShard} may be called from another thread. */
-final class Shard {
+final class Shard implements PartitionLookup {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
     private final int index;
     private final int shardCount;
-    private final ReplicationContext context;
+    private final int brokerId;
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final LogStore logStore;
     private final ShardTiering tiering;
     private final ShardReplication replication;
     private final AppendQueue appendQueue;
-    private final PendingColdReads coldReads;
+    private final ShardReads reads;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
 
     private @Nullable MetadataImage image;
 
-    Shard(int index, ReplicationContext context, ShardTiering tiering, BrokerConfig config) {
+    Shard(
+            int index,
+            BrokerConfig config,
+            NodeEnvironment environment,
+            EventLoop loop,
+            LogStore logStore,
+            ShardTiering tiering,
+            ShardReplication replication) {
         this.index = index;
         this.shardCount = config.shardCount();
-        this.context = context;
+        this.brokerId = config.brokerId();
+        this.environment = environment;
+        this.loop = loop;
+        this.logStore = logStore;
         this.tiering = tiering;
-        this.replication = new ShardReplication(context);
-        this.appendQueue = new AppendQueue(this);
-        this.coldReads = new PendingColdReads(context.loop(), config.coldResultBytes());
+        this.replication = replication;
+        this.appendQueue = new AppendQueue(
+                logStore,
+                environment.metrics(),
+                (partitionId, leaderEpoch) -> getReplica(partitionId).requireWriter(leaderEpoch));
+        this.reads = new ShardReads(this, loop, environment.allocator(), config.coldResultBytes());
     }
 
     int getIndex() {
         return index;
     }
 
-    ReplicationContext getContext() {
-        return context;
-    }
-
     EventLoop getLoop() {
-        return context.loop();
-    }
-
-    long getMonotonicNanos() {
-        return context.environment().clock().getMonotonicNanos();
+        return loop;
     }
 
     ShardReplication getReplication() {
@@ -72,11 +86,17 @@ final class Shard {
         return appendQueue;
     }
 
-    PendingColdReads getColdReads() {
-        return coldReads;
+    ShardReads getReads() {
+        return reads;
     }
 
-    MetadataImage getImage() {
+    @Override
+    public ServedPartition getPartition(PartitionId partitionId) {
+        return getReplica(partitionId).getServedPartition();
+    }
+
+    @Override
+    public MetadataImage getImage() {
         return Objects.requireNonNull(image, "The broker has not registered yet");
     }
 
@@ -96,15 +116,15 @@ final class Shard {
         }
         throw new RequestException(
                 Errors.NOT_LEADER_OR_FOLLOWER,
-                "brokerId=%d has no replica of partition=%s".formatted(context.brokerId(), partitionId));
+                "brokerId=%d has no replica of partition=%s".formatted(brokerId, partitionId));
     }
 
     /** Runs {@code operation} on this shard and returns its result; a {@link RequestException} that it throws fails it. */
     <T> CompletableFuture<T> callOnShard(Supplier<CompletableFuture<T>> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        getLoop().execute(() -> {
+        loop.execute(() -> {
             try {
-                getLoop().handleCompletion(operation.get(), result::complete, result::completeExceptionally);
+                loop.handleCompletion(operation.get(), result::complete, result::completeExceptionally);
             } catch (RequestException e) {
                 result.completeExceptionally(e);
             }
@@ -119,7 +139,7 @@ final class Shard {
         image = newImage;
         replication.updateImage(newImage, brokerEpoch);
         tiering.updateImage(newImage);
-        context.logStore().setClusterTimeMs(newImage.clusterTimeMs());
+        logStore.setClusterTimeMs(newImage.clusterTimeMs());
         if (previousImage == null) {
             deleteUnassignedLogs(newImage);
             scheduleTick();
@@ -151,15 +171,27 @@ final class Shard {
             if (partitionId.getShardIndex(shardCount) != index) {
                 continue;
             }
-            if (partition.state().replicas().contains(context.brokerId())) {
-                replicas.computeIfAbsent(
-                                partitionId,
-                                id -> new Replica(this, context.logStore().openLog(id), tiering, topic, partition))
+            if (partition.state().replicas().contains(brokerId)) {
+                replicas.computeIfAbsent(partitionId, id -> openReplica(id, topic, partition))
                         .updateMetadata(topic, partition);
             } else {
                 deleteReplica(partitionId);
             }
         }
+    }
+
+    private Replica openReplica(PartitionId partitionId, Topic topic, Partition partition) {
+        LocalLog log = logStore.openLog(partitionId);
+        return new Replica(
+                brokerId,
+                environment,
+                loop,
+                appendQueue,
+                replication,
+                tiering.openTieredLog(log),
+                log,
+                topic,
+                partition);
     }
 
     private void deleteReplica(PartitionId partitionId) {
@@ -171,9 +203,9 @@ final class Shard {
 
     /** Deletes the logs whose topic was deleted, or whose replica was moved, while this broker was stopped. */
     private void deleteUnassignedLogs(MetadataImage firstImage) {
-        for (LocalLog log : List.copyOf(context.logStore().getLogs())) {
+        for (LocalLog log : List.copyOf(logStore.getLogs())) {
             Partition partition = firstImage.getPartition(log.getPartitionId());
-            if (partition != null && partition.state().replicas().contains(context.brokerId())) {
+            if (partition != null && partition.state().replicas().contains(brokerId)) {
                 continue;
             }
             if (log.getEndOffset() > log.getStartOffset()
@@ -188,10 +220,10 @@ final class Shard {
     }
 
     private void scheduleTick() {
-        getLoop().schedule(ShardReplication.TICK_INTERVAL, () -> {
+        loop.schedule(TickQueue.TICK_INTERVAL, () -> {
             replication.onTick();
             appendQueue.onTick();
-            coldReads.onTick();
+            reads.onTick();
             if (replication.hasFollowerDiskPressure()) {
                 replicas.values().forEach(Replica::applyDiskPressure);
             }

@@ -1,20 +1,27 @@
 package io.tierlog.replication;
 
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Timer;
-import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.replication.follower.PartitionFollower;
+import io.tierlog.replication.follower.ShardFollowers;
+import io.tierlog.replication.leader.PartitionLeader;
+import io.tierlog.replication.leader.ShardLeaders;
+import io.tierlog.replication.protocol.ClusterView;
+import io.tierlog.replication.repair.SegmentRepairer;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * One replica in the role that the metadata gives it: leader, follower, or, while there is no writable leader, a source
  * of log reports. Owned by the shard's event loop.
  */
-public final class PartitionReplication implements LocalLog.Listener {
+public final class PartitionReplication implements LocalLog.Listener, PartitionFollower.Owner {
     /** Receives the events of one replica. */
     public interface Listener {
         /** Reports that the epoch marker of a new epoch is appended and writes may begin. */
@@ -47,8 +54,14 @@ public final class PartitionReplication implements LocalLog.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionReplication.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
-    private final ShardReplication shard;
-    private final ReplicationContext context;
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final ClusterView cluster;
+    private final ControllerClient controller;
+    private final DoubleSupplier diskPressure;
+    private final ShardLeaders leaders;
+    private final ShardFollowers followers;
+    private final Runnable closeListener;
     private final LocalLog log;
     private final Listener listener;
     private Topic topic;
@@ -56,9 +69,27 @@ public final class PartitionReplication implements LocalLog.Listener {
     private Role role = new Role.Idle();
     private @Nullable SegmentRepairer repairer;
 
-    PartitionReplication(ShardReplication shard, LocalLog log, Topic topic, Partition partition, Listener listener) {
-        this.shard = shard;
-        this.context = shard.getContext();
+    PartitionReplication(
+            NodeEnvironment environment,
+            EventLoop loop,
+            ClusterView cluster,
+            ControllerClient controller,
+            DoubleSupplier diskPressure,
+            ShardLeaders leaders,
+            ShardFollowers followers,
+            Runnable closeListener,
+            LocalLog log,
+            Topic topic,
+            Partition partition,
+            Listener listener) {
+        this.environment = environment;
+        this.loop = loop;
+        this.cluster = cluster;
+        this.controller = controller;
+        this.diskPressure = diskPressure;
+        this.leaders = leaders;
+        this.followers = followers;
+        this.closeListener = closeListener;
         this.log = log;
         this.topic = topic;
         this.partition = partition;
@@ -75,7 +106,7 @@ public final class PartitionReplication implements LocalLog.Listener {
             stopRole();
         }
         if (role instanceof Role.Leader(PartitionLeader leader)) {
-            leader.onMetadataChanged();
+            leader.updateMetadata(topic, partition);
         }
         startRole();
     }
@@ -91,7 +122,7 @@ public final class PartitionReplication implements LocalLog.Listener {
         if (repairer != null) {
             repairer.stopRepair();
         }
-        shard.removeLog(log.getPartitionId());
+        closeListener.run();
     }
 
     @Override
@@ -120,7 +151,8 @@ public final class PartitionReplication implements LocalLog.Listener {
             return;
         }
         if (repairer == null) {
-            repairer = new SegmentRepairer(shard, this);
+            repairer =
+                    new SegmentRepairer(environment, loop, cluster, log, () -> partition, listener::onSegmentsChanged);
         }
         repairer.startRepair();
         listener.onSegmentsChanged();
@@ -130,20 +162,18 @@ public final class PartitionReplication implements LocalLog.Listener {
         return log;
     }
 
-    Listener getListener() {
-        return listener;
+    @Override
+    public void onCommitted() {
+        listener.onCommitted();
     }
 
-    Topic getTopic() {
-        return topic;
+    @Override
+    public void onSegmentsChanged() {
+        listener.onSegmentsChanged();
     }
 
-    PartitionState getState() {
+    private PartitionState getState() {
         return partition.state();
-    }
-
-    long getRemoteEndOffset() {
-        return partition.remoteLog().endOffset();
     }
 
     @Nullable
@@ -151,25 +181,20 @@ public final class PartitionReplication implements LocalLog.Listener {
         return role instanceof Role.Leader(PartitionLeader leader) ? leader : null;
     }
 
-    /** Returns the first damaged segment that the store cannot replace. */
-    Optional<LocalSegment> findUnuploadedDamage() {
-        return log.getSegments().stream()
-                .filter(segment -> segment.isDamaged() && segment.getEndOffset() > getRemoteEndOffset())
-                .findFirst();
-    }
-
-    LogPosition getEndPosition() {
+    private LogPosition getEndPosition() {
         return new LogPosition(log.getLastEpoch(), log.getEndOffset());
     }
 
     /** Ends the follower's subscription for a reset, and resumes the role of that time when the reset is durable. */
-    void resetLog(LogPosition position, byte[] producerSnapshot) {
+    @Override
+    public void resetLog(LogPosition position, byte[] producerSnapshot) {
         stopRole();
         awaitLogChange(log.reset(position, producerSnapshot), this::startRole, this::failFatally);
     }
 
     /** As {@link #resetLog}, for a truncation. */
-    void truncateLog(LogPosition position) {
+    @Override
+    public void truncateLog(LogPosition position) {
         int leaderEpoch = getState().leaderEpoch();
         stopRole();
         awaitLogChange(log.truncate(position), this::startRole, failure -> {
@@ -187,7 +212,7 @@ public final class PartitionReplication implements LocalLog.Listener {
 
     /**
      * Makes a follower copy a damaged segment again that cannot be repaired, because it is open or must be cut. It may hold
-     * committed records, so the controller must first stop counting on this replica.
+     * committed records, so the replica must first leave the ISR and the eligible replicas.
      */
     private void discardDamagedSegment(long offset, int leaderEpoch) {
         LocalSegment segment = log.findSegment(offset);
@@ -201,9 +226,8 @@ public final class PartitionReplication implements LocalLog.Listener {
                 segment.getStartOffset());
         LogPosition segmentStart = new LogPosition(segment.getEpoch(), segment.getStartOffset());
         awaitLogChange(
-                context.controller()
-                        .sendRequest(new ControllerRequest.WithdrawReplica(
-                                log.getPartitionId(), leaderEpoch, context.brokerId())),
+                controller.sendRequest(new ControllerRequest.WithdrawReplica(
+                        log.getPartitionId(), leaderEpoch, cluster.getBrokerId())),
                 () -> {
                     if (segmentStart.endOffset() < log.getStartOffset()) {
                         startRole();
@@ -215,42 +239,42 @@ public final class PartitionReplication implements LocalLog.Listener {
     }
 
     private void failFatally(Throwable failure) {
-        context.environment().fatalErrorHandler().accept(failure);
+        environment.fatalErrorHandler().accept(failure);
     }
 
     /** Ends the follower's subscription, and subscribes again after a delay. */
-    void restartRoleLater() {
+    @Override
+    public void restartRoleLater() {
         stopRole();
         if (role instanceof Role.Idle) {
             scheduleRetry();
         }
     }
 
-    /** Returns whether the disk is full although no leader throttles its producers on behalf of this replica. */
-    boolean isDiskFullOutsideIsr() {
-        return context.diskPressure().getAsDouble() >= 1
-                && !topic.isInternal()
-                && !getState().isr().contains(context.brokerId());
+    @Override
+    public boolean isDiskFullOutsideIsr() {
+        return diskPressure.getAsDouble() >= 1
+                && topic.getPolicy().throttlesWrites()
+                && !getState().isr().contains(cluster.getBrokerId());
     }
 
     private void awaitLogChange(CompletableFuture<?> change, Runnable nextStep, Consumer<Throwable> onFailure) {
         role = new Role.ChangingLog();
-        context.loop()
-                .handleCompletion(
-                        change,
-                        ignored -> {
-                            if (role instanceof Role.ChangingLog) {
-                                role = new Role.Idle();
-                                listener.onSegmentsChanged();
-                                nextStep.run();
-                            }
-                        },
-                        failure -> {
-                            if (role instanceof Role.ChangingLog) {
-                                role = new Role.Idle();
-                                onFailure.accept(failure);
-                            }
-                        });
+        loop.handleCompletion(
+                change,
+                ignored -> {
+                    if (role instanceof Role.ChangingLog) {
+                        role = new Role.Idle();
+                        listener.onSegmentsChanged();
+                        nextStep.run();
+                    }
+                },
+                failure -> {
+                    if (role instanceof Role.ChangingLog) {
+                        role = new Role.Idle();
+                        onFailure.accept(failure);
+                    }
+                });
     }
 
     private void startRole() {
@@ -258,7 +282,7 @@ public final class PartitionReplication implements LocalLog.Listener {
             return;
         }
         PartitionState state = partition.state();
-        if (state.hasWritableLeader() && state.leaderId() == context.brokerId()) {
+        if (state.hasWritableLeader() && state.leaderId() == cluster.getBrokerId()) {
             if (continuesRemoteChain()) {
                 startLeader();
             } else {
@@ -268,10 +292,7 @@ public final class PartitionReplication implements LocalLog.Listener {
             // A subscription and a report state the durable end of the log; onSynced calls this method again.
             return;
         } else if (state.hasWritableLeader()) {
-            BrokerRegistration registration =
-                    Objects.requireNonNull(shard.getImage().getBroker(state.leaderId()));
-            PartitionFollower follower =
-                    new PartitionFollower(this, shard.getFollowerStream(registration, log.getPartitionId()));
+            PartitionFollower follower = followers.createFollower(log, state, this);
             role = new Role.Follower(follower);
             follower.startFollowing();
         } else {
@@ -282,21 +303,20 @@ public final class PartitionReplication implements LocalLog.Listener {
 
     /** Reports the log's end. The outcome is irrelevant, since the report is repeated until the epoch changes. */
     private void sendReport(PartitionState state) {
-        // A withdrawn replica must not win the next election with the damaged batches that it cannot replicate.
-        if (state.eligibleReplicas().contains(context.brokerId())
-                || findUnuploadedDamage().isEmpty()) {
-            context.controller()
-                    .sendRequest(new ControllerRequest.ReportLog(
-                            log.getPartitionId(),
-                            state.leaderEpoch(),
-                            context.brokerId(),
-                            shard.getBrokerEpoch(),
-                            getEndPosition()));
+        // A withdrawn replica must not be elected with the damaged batches that it cannot replicate.
+        if (state.eligibleReplicas().contains(cluster.getBrokerId())
+                || SegmentRepairer.findUnuploadedDamage(log, partition).isEmpty()) {
+            controller.sendRequest(new ControllerRequest.ReportLog(
+                    log.getPartitionId(),
+                    state.leaderEpoch(),
+                    cluster.getBrokerId(),
+                    cluster.getBrokerEpoch(),
+                    getEndPosition()));
         }
     }
 
     private void scheduleRetry() {
-        role = new Role.AwaitingRetry(context.loop().schedule(RETRY_INTERVAL, () -> {
+        role = new Role.AwaitingRetry(loop.schedule(RETRY_INTERVAL, () -> {
             role = new Role.Idle();
             startRole();
         }));
@@ -312,24 +332,23 @@ public final class PartitionReplication implements LocalLog.Listener {
         Role.ReadingSnapshot reading =
                 new Role.ReadingSnapshot(partition.state().leaderEpoch(), listener.readRemoteProducerSnapshot());
         role = reading;
-        context.loop()
-                .handleCompletion(
-                        reading.read(),
-                        snapshot -> {
-                            if (role.equals(reading)) {
-                                role = new Role.Idle();
-                                resetToRemoteEnd(reading.leaderEpoch(), snapshot);
-                            }
-                        },
-                        failure -> {
-                            if (role.equals(reading)) {
-                                LOG.warn(
-                                        "Cannot read the producer state of partition={}: {}",
-                                        log.getPartitionId(),
-                                        failure.toString());
-                                restartRoleLater();
-                            }
-                        });
+        loop.handleCompletion(
+                reading.read(),
+                snapshot -> {
+                    if (role.equals(reading)) {
+                        role = new Role.Idle();
+                        resetToRemoteEnd(reading.leaderEpoch(), snapshot);
+                    }
+                },
+                failure -> {
+                    if (role.equals(reading)) {
+                        LOG.warn(
+                                "Cannot read the producer state of partition={}: {}",
+                                log.getPartitionId(),
+                                failure.toString());
+                        restartRoleLater();
+                    }
+                });
     }
 
     private void resetToRemoteEnd(int leaderEpoch, byte[] producerSnapshot) {
@@ -352,11 +371,11 @@ public final class PartitionReplication implements LocalLog.Listener {
     }
 
     private void startLeader() {
-        PartitionLeader newLeader = new PartitionLeader(shard, this);
+        PartitionLeader newLeader = leaders.createLeader(log, topic, partition, listener::onCommitted);
         role = new Role.Leader(newLeader);
         newLeader.startEpoch();
         listener.onLeadershipStarted(newLeader);
-        shard.attachSubscriptions(newLeader);
+        leaders.attachSubscriptions(newLeader);
     }
 
     /** Ends the current role. A change of the log cannot be interrupted, and starts the next role when it completes. */

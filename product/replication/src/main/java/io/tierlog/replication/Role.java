@@ -1,6 +1,8 @@
 package io.tierlog.replication;
 
 import io.tierlog.common.io.Timer;
+import io.tierlog.replication.follower.PartitionFollower;
+import io.tierlog.replication.leader.PartitionLeader;
 import java.util.concurrent.CompletableFuture;
 
 /** The state of a {@link PartitionReplication}, with the resource that the state holds. */

@@ -1,73 +1,87 @@
 package io.tierlog.replication;
 
-import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.ZstdCodec;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
-import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.replication.follower.ShardFollowers;
+import io.tierlog.replication.leader.PartitionLeader;
+import io.tierlog.replication.leader.ShardLeaders;
+import io.tierlog.replication.protocol.ClusterView;
+import io.tierlog.replication.protocol.Pacing;
+import io.tierlog.replication.protocol.RangeReader;
+import io.tierlog.replication.repair.RepairSource;
 import io.tierlog.storage.LocalLog;
-import java.time.Duration;
+import io.tierlog.storage.LogStore;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of one shard and its streams to other brokers. Owned by the shard's event loop. */
 public final class ShardReplication {
-    /**
-     * The period of {@link #onTick}. Timeouts count ticks rather than time, so a pause of this process is not blamed on
-     * its peers.
-     */
-    public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-
-    private static final float RELEVANT_DISK_PRESSURE = 0.25f;
-
-    /** Identifies the shard of one start of a leader. */
-    private record StreamKey(int brokerId, long brokerEpoch, int shardIndex) {}
-
-    private final ReplicationContext context;
-    private final ZstdCodec codec;
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final LogStore logStore;
+    private final ControllerClient controller;
+    private final RangeReader rangeReader;
+    private final DoubleSupplier diskPressure;
+    private final ClusterView cluster;
     private final Pacing pacing = new Pacing();
-    private final ResignationBackoff resignationBackoff = new ResignationBackoff();
-    private final Map<PartitionId, PartitionReplication> logs = new HashMap<>();
-    private final Map<StreamKey, FollowerStream> followerStreams = new LinkedHashMap<>();
-    private final List<LeaderStream> leaderStreams = new ArrayList<>();
-    private final LongAdder isrShrinkCount;
-    private final LongAdder resignationCount;
-    private List<PartitionLeader> activeLeaders = new ArrayList<>();
-    private @Nullable MetadataImage image;
-    private long brokerEpoch;
-    private long lastProbe;
-    private long lastConnectionNumber;
-    private long lastFlushNanos;
-    private boolean flushScheduled;
+    private final ShardLeaders leaders;
+    private final ShardFollowers followers;
+    private final Map<PartitionId, PartitionReplication> replicas = new HashMap<>();
 
-    public ShardReplication(ReplicationContext context) {
-        this.context = context;
-        this.codec = new ZstdCodec(context.environment().allocator());
-        Metrics metrics = context.environment().metrics();
-        this.isrShrinkCount = metrics.createCounter(
-                "isr_shrinks_total", "Proposals to remove a slow or disconnected follower from an ISR");
-        this.resignationCount = metrics.createCounter(
-                "leader_resignations_total", "Requests to give up a partition that could not commit");
-        this.lastFlushNanos = context.environment().clock().getMonotonicNanos();
+    /**
+     * Creates the replication of the shard that {@code loop} runs.
+     *
+     * @param diskPressure this broker's disk pressure, which followers report to their leaders
+     * @param compressesBetweenRacks whether frames for followers in other racks are compressed
+     */
+    public ShardReplication(
+            int brokerId,
+            NodeEnvironment environment,
+            EventLoop loop,
+            LogStore logStore,
+            ControllerClient controller,
+            RangeReader rangeReader,
+            DoubleSupplier diskPressure,
+            boolean compressesBetweenRacks) {
+        this.environment = environment;
+        this.loop = loop;
+        this.logStore = logStore;
+        this.controller = controller;
+        this.rangeReader = rangeReader;
+        this.diskPressure = diskPressure;
+        this.cluster = new ClusterView(brokerId);
+        ZstdCodec codec = new ZstdCodec(environment.allocator());
+        this.leaders = new ShardLeaders(
+                environment,
+                loop,
+                cluster,
+                controller,
+                rangeReader,
+                pacing,
+                diskPressure,
+                compressesBetweenRacks ? codec : null,
+                this::findLeader);
+        this.followers = new ShardFollowers(environment, loop, cluster, logStore, pacing, codec, diskPressure);
     }
 
     /** Returns the services of the replication listener: the pull services of all shards, then their repair services. */
     public static List<Network.Service> createServices(List<ShardReplication> shards) {
         List<Network.Service> services = new ArrayList<>();
-        shards.forEach(shard -> services.add(new Network.Service(shard.context.loop(), shard::acceptStream)));
-        shards.forEach(shard -> services.add(
-                new Network.Service(shard.context.loop(), connection -> new RepairSource(shard, connection))));
+        shards.forEach(shard -> services.add(new Network.Service(shard.loop, shard.leaders::acceptStream)));
+        shards.forEach(shard -> services.add(new Network.Service(shard.loop, shard::acceptRepair)));
         return services;
     }
 
@@ -77,18 +91,29 @@ public final class ShardReplication {
     }
 
     /** Passes each new image, before the changes of single partitions. */
-    public void updateImage(MetadataImage newImage, long ownBrokerEpoch) {
-        image = newImage;
-        brokerEpoch = ownBrokerEpoch;
+    public void updateImage(MetadataImage image, long brokerEpoch) {
+        cluster.updateImage(image, brokerEpoch);
     }
 
     /** Starts to replicate {@code log}; {@link PartitionReplication#updateMetadata} gives it its role. */
     public PartitionReplication openLog(
             LocalLog log, Topic topic, Partition partition, PartitionReplication.Listener listener) {
-        PartitionReplication replicatedLog = new PartitionReplication(this, log, topic, partition, listener);
-        log.setListener(replicatedLog);
-        logs.put(log.getPartitionId(), replicatedLog);
-        return replicatedLog;
+        PartitionReplication replica = new PartitionReplication(
+                environment,
+                loop,
+                cluster,
+                controller,
+                diskPressure,
+                leaders,
+                followers,
+                () -> replicas.remove(log.getPartitionId()),
+                log,
+                topic,
+                partition,
+                listener);
+        log.setListener(replica);
+        replicas.put(log.getPartitionId(), replica);
+        return replica;
     }
 
     public Pacing getPacing() {
@@ -97,133 +122,28 @@ public final class ShardReplication {
 
     /** Returns whether any follower reports disk pressure. */
     public boolean hasFollowerDiskPressure() {
-        return leaderStreams.stream().anyMatch(stream -> stream.getDiskPressure() >= RELEVANT_DISK_PRESSURE);
+        return leaders.hasFollowerDiskPressure();
     }
 
     /** Advances the timeouts of the streams and of the leaders that have unfinished work. */
     public void onTick() {
         pacing.onTick();
-        resignationBackoff.onTick();
-        context.logStore().setSyncIntervalNanos(pacing.getReplicationIntervalNanos());
-        List.copyOf(leaderStreams).forEach(LeaderStream::onTick);
-        followerStreams.values().removeIf(stream -> !stream.onTick());
-        List<PartitionLeader> leaders = activeLeaders;
-        activeLeaders = new ArrayList<>();
-        leaders.forEach(PartitionLeader::onTick);
+        logStore.setSyncIntervalNanos(pacing.getReplicationIntervalNanos());
+        followers.onTick();
+        leaders.onTick();
     }
 
-    ReplicationContext getContext() {
-        return context;
+    private ConnectionHandler acceptRepair(Connection connection) {
+        return new RepairSource(environment.allocator(), loop, cluster, rangeReader, this::findLog, connection);
     }
 
-    ZstdCodec getCodec() {
-        return codec;
+    private @Nullable LocalLog findLog(PartitionId partitionId) {
+        PartitionReplication replica = replicas.get(partitionId);
+        return replica == null ? null : replica.getLog();
     }
 
-    /** Links between racks or availability zones are the scarce ones, and often billed by the byte. */
-    boolean shouldCompressFor(int followerId) {
-        BrokerRegistration leader = getImage().getBroker(context.brokerId());
-        BrokerRegistration follower = getImage().getBroker(followerId);
-        return context.compressesBetweenRacks()
-                && leader != null
-                && follower != null
-                && !Objects.equals(leader.rack(), follower.rack());
-    }
-
-    boolean hasImage() {
-        return image != null;
-    }
-
-    MetadataImage getImage() {
-        return Objects.requireNonNull(image);
-    }
-
-    long getBrokerEpoch() {
-        return brokerEpoch;
-    }
-
-    ResignationBackoff getResignationBackoff() {
-        return resignationBackoff;
-    }
-
-    void countIsrShrink() {
-        isrShrinkCount.increment();
-    }
-
-    void countResignation() {
-        resignationCount.increment();
-    }
-
-    @Nullable
-    PartitionReplication findLog(PartitionId partitionId) {
-        return logs.get(partitionId);
-    }
-
-    void removeLog(PartitionId partitionId) {
-        logs.remove(partitionId);
-    }
-
-    /** Calls {@link PartitionLeader#onTick} once, at the next tick. */
-    void requestTick(PartitionLeader leader) {
-        activeLeaders.add(leader);
-    }
-
-    /** Returns a probe number above every one that has been sent. */
-    long allocateProbe() {
-        return ++lastProbe;
-    }
-
-    long allocateConnectionNumber() {
-        return ++lastConnectionNumber;
-    }
-
-    long getLastProbe() {
-        return lastProbe;
-    }
-
-    /** Gives a new leader the subscriptions of the followers that learned of its epoch before it did. */
-    void attachSubscriptions(PartitionLeader leader) {
-        List.copyOf(leaderStreams).forEach(stream -> stream.attachSubscription(leader));
-    }
-
-    FollowerStream getFollowerStream(BrokerRegistration leader, PartitionId partitionId) {
-        int shardIndex = partitionId.getShardIndex(leader.shardCount());
-        return followerStreams.computeIfAbsent(
-                new StreamKey(leader.brokerId(), leader.brokerEpoch(), shardIndex),
-                key -> new FollowerStream(this, leader.replicationAddress(), shardIndex));
-    }
-
-    void removeLeaderStream(LeaderStream stream) {
-        leaderStreams.remove(stream);
-    }
-
-    /** Sends what the leader streams have pending, at the end of the loop iteration or when the pacing allows. */
-    void requestFlush() {
-        if (flushScheduled) {
-            return;
-        }
-        flushScheduled = true;
-        long delayNanos = lastFlushNanos
-                + pacing.getFlushIntervalNanos(leaderStreams.size())
-                - context.environment().clock().getMonotonicNanos();
-        if (delayNanos > 0) {
-            context.loop().schedule(delayNanos, this::flushLeaderStreams);
-        } else {
-            context.loop().execute(this::flushLeaderStreams);
-        }
-    }
-
-    private void flushLeaderStreams() {
-        flushScheduled = false;
-        lastFlushNanos = context.environment().clock().getMonotonicNanos();
-        for (LeaderStream stream : leaderStreams) {
-            stream.flushMessages();
-        }
-    }
-
-    private ConnectionHandler acceptStream(Connection connection) {
-        LeaderStream stream = new LeaderStream(this, connection);
-        leaderStreams.add(stream);
-        return stream;
+    private @Nullable PartitionLeader findLeader(PartitionId partitionId) {
+        PartitionReplication replica = replicas.get(partitionId);
+        return replica == null ? null : replica.getLeader();
     }
 }

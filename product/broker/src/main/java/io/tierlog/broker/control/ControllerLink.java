@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The permanent connection to one controller, through which a broker learns without delay that this controller has
- * become active. It reconnects by itself. Owned by the metadata client's loop.
+ * The permanent connection to one controller, which reports without delay that this controller has become active. It
+ * reconnects automatically. Owned by the metadata client's loop.
  */
 final class ControllerLink implements ConnectionHandler {
     /** The interval of {@link #handleTick}. Silence is counted in ticks, so that a pause of this broker does not count. */

@@ -91,7 +91,7 @@ public final class MetadataClient implements ControllerClient {
                         () -> connected ? 1 : 0);
     }
 
-    /** Starts to connect. A fault that the broker cannot outlive goes to {@link NodeEnvironment#fatalErrorHandler}. */
+    /** Starts to connect. A fatal fault goes to {@link NodeEnvironment#fatalErrorHandler}. */
     public void start() {
         loop.execute(() -> positionFile.readPosition(storedPosition -> {
             storedPosition.ifPresent(follower::setStoredPosition);
@@ -126,7 +126,7 @@ public final class MetadataClient implements ControllerClient {
         return shutdown;
     }
 
-    /** Returns whether the broker is registered and has a session with a controller that claims to be active. */
+    /** Returns whether the broker is registered and has a session with a controller that reports itself as active. */
     public boolean isConnected() {
         return connected;
     }

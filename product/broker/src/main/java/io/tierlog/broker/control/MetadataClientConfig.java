@@ -7,7 +7,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a broker tells the controllers about itself.
+ * The settings and the identity with which a broker registers.
  *
  * @param controllers the controller RPC addresses
  * @param dataDirectory an existing directory, which holds the highest applied metadata position

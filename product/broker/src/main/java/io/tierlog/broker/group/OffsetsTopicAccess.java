@@ -3,7 +3,9 @@ package io.tierlog.broker.group;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.LogService;
-import io.tierlog.broker.ReadSession;
+import io.tierlog.broker.admin.ListedOffset;
+import io.tierlog.broker.fetch.ReadSession;
+import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
@@ -12,6 +14,7 @@ import io.tierlog.coordinator.CoordinatorHost;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.replication.leader.Leadership;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +71,7 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
                 Unpooled.wrappedBuffer(batch),
                 true,
                 TIMEOUT_MS,
-                new LogService.AppendCallback() {
+                new AppendCallback() {
                     @Override
                     public void onAppended(
                             long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs) {
@@ -91,7 +94,7 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
                         leadership.leaderEpoch(),
                         ListOffsetsRequest.LATEST_TIMESTAMP,
                         TIMEOUT_MS)
-                .thenApply(LogService.ListedOffset::offset);
+                .thenApply(ListedOffset::offset);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.tierlog.server.fetch;
 
 import io.netty.buffer.Unpooled;
-import io.tierlog.broker.ReadSession;
+import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;

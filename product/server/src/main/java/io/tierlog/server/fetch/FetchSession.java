@@ -1,6 +1,6 @@
 package io.tierlog.server.fetch;
 
-import io.tierlog.broker.ReadSession;
+import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.Topic;

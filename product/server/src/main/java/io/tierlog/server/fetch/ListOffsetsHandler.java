@@ -1,6 +1,6 @@
 package io.tierlog.server.fetch;
 
-import io.tierlog.broker.LogService;
+import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
@@ -76,7 +76,7 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
         return collector.completeWith(response);
     }
 
-    private CompletableFuture<LogService.ListedOffset> listOffset(
+    private CompletableFuture<ListedOffset> listOffset(
             MetadataImage image, ListOffsetsRequest request, String topicName, ListOffsetsPartition partition) {
         if (request.duplicatePartitions().contains(new TopicPartition(topicName, partition.partitionIndex()))) {
             throw new RequestException(Errors.INVALID_REQUEST, "The request names a partition more than once");

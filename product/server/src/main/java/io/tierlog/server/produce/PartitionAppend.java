@@ -1,7 +1,7 @@
 package io.tierlog.server.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.broker.LogService;
+import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
@@ -18,7 +18,7 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a Produce request: where its records are in the frame, and the outcome of their append. */
-final class PartitionAppend implements LogService.AppendCallback {
+final class PartitionAppend implements AppendCallback {
     private final ProduceCodec.TopicKey topic;
     private final int index;
     private final int recordsIndex;

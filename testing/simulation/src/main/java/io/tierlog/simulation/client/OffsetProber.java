@@ -1,6 +1,6 @@
 package io.tierlog.simulation.client;
 
-import io.tierlog.broker.LogService;
+import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.common.PartitionId;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.SimulatedCluster;
@@ -147,7 +147,7 @@ public final class OffsetProber {
                                 epochEnd)));
     }
 
-    private void listOffset(long timestamp, Consumer<LogService.ListedOffset> check) {
+    private void listOffset(long timestamp, Consumer<ListedOffset> check) {
         cluster.callLeader(partitionId, service -> service.listOffset(partitionId, -1, timestamp, TIMEOUT_MS))
                 .thenAccept(listed -> simulation.schedule(Duration.ZERO, () -> check.accept(listed)));
     }

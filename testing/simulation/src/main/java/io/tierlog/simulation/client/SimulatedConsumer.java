@@ -1,6 +1,6 @@
 package io.tierlog.simulation.client;
 
-import io.tierlog.broker.ReadSession;
+import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.simulatedio.Simulation;

@@ -1,7 +1,7 @@
 package io.tierlog.simulation.client;
 
 import io.netty.buffer.Unpooled;
-import io.tierlog.broker.LogService;
+import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Timer;
 import io.tierlog.simulatedio.Simulation;
@@ -129,7 +129,7 @@ public final class SimulatedProducer {
                 Unpooled.copiedBuffer(batch.bytes()),
                 producerId >= 0,
                 REQUEST_TIMEOUT_MS / 2,
-                new LogService.AppendCallback() {
+                new AppendCallback() {
                     @Override
                     public void onAppended(
                             long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs) {

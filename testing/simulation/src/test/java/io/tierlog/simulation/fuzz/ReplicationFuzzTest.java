@@ -3,7 +3,7 @@ package io.tierlog.simulation.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import io.tierlog.broker.LogService;
+import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -108,12 +108,7 @@ class ReplicationFuzzTest {
         cluster.callLeader(partitionId, service -> {
             CompletableFuture<Boolean> result = new CompletableFuture<>();
             service.appendBatch(
-                    partitionId,
-                    LogPosition.NO_EPOCH,
-                    Unpooled.copiedBuffer(batch),
-                    true,
-                    1000,
-                    new LogService.AppendCallback() {
+                    partitionId, LogPosition.NO_EPOCH, Unpooled.copiedBuffer(batch), true, 1000, new AppendCallback() {
                         @Override
                         public void onAppended(
                                 long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs) {

@@ -2,7 +2,7 @@ package io.tierlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.broker.ReadSession;
+import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.PartitionState;

@@ -3,7 +3,7 @@ package io.tierlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import io.tierlog.broker.LogService;
+import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.RequestException;
 import io.tierlog.simulation.client.TestRecords;
 import java.time.Duration;
@@ -66,12 +66,7 @@ class SimulatedIdempotenceScenariosTest extends SimulatedScenarioFixture {
                         service -> {
                             CompletableFuture<Errors> result = new CompletableFuture<>();
                             service.appendBatch(
-                                    partitionId,
-                                    -1,
-                                    Unpooled.copiedBuffer(batch),
-                                    true,
-                                    1000,
-                                    new LogService.AppendCallback() {
+                                    partitionId, -1, Unpooled.copiedBuffer(batch), true, 1000, new AppendCallback() {
                                         @Override
                                         public void onAppended(
                                                 long baseOffset,

@@ -3,7 +3,7 @@ package io.tierlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.broker.ReadSession;
+import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.StoreCall;

@@ -1,0 +1,59 @@
+package io.tierlog.broker.admin;
+
+import io.tierlog.broker.partition.ReadablePartition;
+import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.broker.write.PartitionWriter;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The leader's part of DeleteRecords and of {@code flush}. */
+public final class LogAdministration {
+    private LogAdministration() {}
+
+    /** Completes {@code request} with the log start offset after it is raised to {@code offset} (-1: the high watermark). */
+    public static void deleteRecords(LeaderRequest<Long> request, long offset) {
+        ServedPartition partition = request.getPartition();
+        request.awaitConfirmation(() -> {
+            long highWatermark = partition.getRecords().getHighWatermark();
+            long logStartOffset = offset == -1 ? highWatermark : offset;
+            if (logStartOffset < 0 || logStartOffset > highWatermark) {
+                throw new RequestException(
+                        Errors.OFFSET_OUT_OF_RANGE,
+                        "offset=%d is outside [0, highWatermark=%d] of %s".formatted(offset, highWatermark, partition));
+            }
+            Runnable respond =
+                    () -> request.completeRequest(partition.getRemoteLog().logStartOffset());
+            if (logStartOffset <= partition.getRemoteLog().logStartOffset()) {
+                respond.run();
+            } else {
+                request.awaitController(
+                        new ControllerRequest.AdvanceLogStart(
+                                partition.getPartitionId(), partition.getState().leaderEpoch(), logStartOffset, -1),
+                        respond);
+            }
+        });
+    }
+
+    /** Completes {@code request} with the remote end offset once it covers every record committed before the call. */
+    public static void flushPartition(LeaderRequest<Long> request, PartitionWriter writer, boolean stopWrites) {
+        ServedPartition partition = request.getPartition();
+
+        if (stopWrites) {
+            writer.stopWrites();
+        }
+        request.awaitConfirmation(() -> {
+            ReadablePartition records = partition.getRecords();
+            long targetOffset = stopWrites ? records.getEndOffset() : records.getHighWatermark();
+            writer.closeSegmentBelow(targetOffset);
+            request.awaitMetadata(() -> partition.getRemoteLog().endOffset() >= targetOffset, () -> {
+                if (stopWrites) {
+                    writer.recordFullyUploaded();
+                }
+                request.awaitMetadata(
+                        () -> !stopWrites || partition.getState().fullyUploaded(),
+                        () -> request.completeRequest(partition.getRemoteLog().endOffset()));
+            });
+        });
+    }
+}

@@ -1,0 +1,97 @@
+package io.tierlog.broker.admin;
+
+import io.tierlog.broker.partition.ClientEpochs;
+import io.tierlog.broker.partition.ReadablePartition;
+import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.replication.leader.Leadership;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Answers ListOffsets and OffsetForLeaderEpoch, with values that no earlier answer of any leader contradicts. */
+public final class OffsetQueries {
+    private static final ListedOffset NO_OFFSET = new ListedOffset(-1, -1, -1);
+
+    private OffsetQueries() {}
+
+    public static void listOffset(LeaderRequest<ListedOffset> request, long timestamp) {
+        Leadership leadership = request.getPartition().getLeadership();
+        if (leadership != null && leadership.hasMinimumIsr()) {
+            request.awaitConfirmation(() -> answerQuery(request, timestamp, true));
+        } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
+            throw createUnprovenException(request.getPartition());
+        } else {
+            // Without an ISR the end of the log is unknown, but the controller can prove what the metadata holds.
+            request.awaitController(new ControllerRequest.ReadBarrier(), () -> answerQuery(request, timestamp, false));
+        }
+    }
+
+    /** A client discards its position beyond the answer, so a leader that may be replaced gives only a final one. */
+    public static void findEpochEnd(LeaderRequest<LogPosition> request, int requestedEpoch) {
+        ServedPartition partition = request.getPartition();
+        Leadership leadership = partition.getLeadership();
+        Runnable respond = () -> request.completeRequest(ClientEpochs.findEpochEnd(
+                partition.getRecords(), partition.getState().leaderEpoch(), requestedEpoch));
+        // Until the epoch marker is committed, a successor may commit more records of the previous epoch.
+        if (requestedEpoch <= partition.getState().leaderEpoch()
+                && (leadership == null || leadership.isEpochMarkerCommitted())) {
+            respond.run();
+        } else if (leadership != null && leadership.hasMinimumIsr()) {
+            request.awaitConfirmation(respond);
+        } else {
+            request.awaitController(new ControllerRequest.ReadBarrier(), respond);
+        }
+    }
+
+    private static void answerQuery(LeaderRequest<ListedOffset> request, long timestamp, boolean highWatermarkProven) {
+        ServedPartition partition = request.getPartition();
+        ReadablePartition records = partition.getRecords();
+        RemoteLog remoteLog = records.getRemoteLog();
+        long earliestOffset = remoteLog.skipGaps(remoteLog.logStartOffset());
+        long highWatermark = records.getHighWatermark();
+
+        if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+            request.completeRequest(
+                    new ListedOffset(highWatermark, -1, partition.getState().leaderEpoch()));
+        } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+            request.completeRequest(describeOffset(partition, earliestOffset));
+        } else if (timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
+            request.completeRequest(describeOffset(partition, Math.max(earliestOffset, records.getLocalStartOffset())));
+        } else if (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP) {
+            request.completeRequest(
+                    remoteLog.endOffset() == 0 ? NO_OFFSET : describeOffset(partition, remoteLog.endOffset() - 1));
+        } else if (timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
+            request.completeRequest(describeOffset(partition, Math.max(earliestOffset, remoteLog.endOffset())));
+        } else {
+
+            request.awaitFuture(
+                    timestamp == ListOffsetsRequest.MAX_TIMESTAMP
+                            ? records.findMaxTimestamp()
+                            : records.findTimestamp(timestamp),
+                    match -> {
+                        if (match.isEmpty() && !highWatermarkProven) {
+                            throw createUnprovenException(partition);
+                        }
+                        request.completeRequest(match.map(found ->
+                                        new ListedOffset(found.offset(), found.timestamp(), found.leaderEpoch()))
+                                .orElse(NO_OFFSET));
+                    });
+        }
+    }
+
+    private static ListedOffset describeOffset(ServedPartition partition, long offset) {
+        return new ListedOffset(offset, -1, ClientEpochs.findEpochOfOffset(partition.getRecords(), offset));
+    }
+
+    private static RequestException createUnprovenException(ServedPartition partition) {
+        PartitionState state = partition.getState();
+        return new RequestException(
+                Errors.OFFSET_NOT_AVAILABLE,
+                "The end of %s is unknown: isr=%s is smaller than min.insync.replicas=%d"
+                        .formatted(partition, state.isr(), state.minIsrSize()));
+    }
+}

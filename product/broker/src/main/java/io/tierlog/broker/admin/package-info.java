@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.admin;
+
+import org.jspecify.annotations.NullMarked;

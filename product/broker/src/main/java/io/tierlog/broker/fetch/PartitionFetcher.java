@@ -1,0 +1,296 @@
+package io.tierlog.broker.fetch;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.tierlog.broker.partition.ClientEpochs;
+import io.tierlog.broker.partition.PartitionLookup;
+import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.replication.leader.Leadership;
+import io.tierlog.storage.TailRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a read session: it decides what a fetch returns for it. Owned by the partition's shard. */
+final class PartitionFetcher implements ServedPartition.Watcher {
+    /** A consumer's position in one partition. */
+    record Position(long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {}
+
+    private static final int MIN_COLD_READ_BYTES = 64 << 10;
+
+    private final SessionPartitionSet partitionSet;
+    private final PartitionLookup partitions;
+    private final EventLoop loop;
+    private final ByteBufAllocator allocator;
+    private final PendingColdReads coldReads;
+    private final PartitionId partitionId;
+    private Position position;
+    private @Nullable ServedPartition partition;
+    private int watcherIndex;
+    private long reportedHighWatermark = Long.MIN_VALUE;
+    private long reportedLogStartOffset;
+    /** Proves, once complete, that this leader was current after the consumer requested an offset above its log. */
+    private @Nullable CompletableFuture<Void> confirmation;
+
+    private int confirmedEpoch;
+    private boolean queued;
+    private boolean closed;
+
+    PartitionFetcher(
+            SessionPartitionSet partitionSet,
+            PartitionLookup partitions,
+            EventLoop loop,
+            ByteBufAllocator allocator,
+            PendingColdReads coldReads,
+            PartitionId partitionId,
+            Position position) {
+        this.partitionSet = partitionSet;
+        this.partitions = partitions;
+        this.loop = loop;
+        this.allocator = allocator;
+        this.coldReads = coldReads;
+        this.partitionId = partitionId;
+        this.position = position;
+    }
+
+    void setPosition(Position newPosition) {
+        position = newPosition;
+        cancelConfirmation();
+        markChanged();
+    }
+
+    /** Queues this partition for the session's next round. */
+    @Override
+    public void markChanged() {
+        if (!closed) {
+            if (!queued) {
+                queued = true;
+                partitionSet.queueFetcher(this);
+            }
+            partitionSet.notifySession();
+        }
+    }
+
+    void closeFetcher() {
+        closed = true;
+        cancelConfirmation();
+        if (partition != null) {
+            partition.removeWatcher(this);
+            partition = null;
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean isReadingAt(long offset) {
+        return !closed && partition != null && partition.getRemoteLog().skipGaps(position.fetchOffset()) == offset;
+    }
+
+    @Override
+    public int getWatcherIndex() {
+        return watcherIndex;
+    }
+
+    @Override
+    public void setWatcherIndex(int index) {
+        watcherIndex = index;
+    }
+
+    /** Adds this partition's entry to {@code result}, and returns whether the next round must examine it again. */
+    boolean evaluatePartition(ShardFetchResult result) {
+        try {
+            queued = !closed && evaluatePosition(resolvePartition(), result);
+        } catch (RequestException e) {
+            result.requireImmediateResponse();
+            addError(result, e.getError());
+            queued = true;
+        }
+        return queued;
+    }
+
+    private ServedPartition resolvePartition() {
+        if (partition == null || partition.isDeleted()) {
+            ServedPartition current = partitions.getPartition(partitionId);
+            current.addWatcher(this);
+            partition = current;
+        }
+        return partition;
+    }
+
+    private boolean evaluatePosition(ServedPartition current, ShardFetchResult result) {
+        ReadSession.FetchOptions options = result.getOptions();
+        boolean hasRack = options.allowFollower() && !options.clientRack().isEmpty();
+        if (hasRack && current.isReadableFollower()) {
+            current.checkLeaderEpoch(position.leaderEpoch());
+        } else {
+            current.checkLeader(position.leaderEpoch());
+        }
+        Leadership leadership = current.getLeadership();
+        if (leadership != null && !leadership.isEpochMarkerCommitted() && leadership.hasMinimumIsr()) {
+            // The high watermark may be lower than the previous leader's until the epoch marker commits.
+            addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
+            return true;
+        }
+        if (position.fetchOffset() < current.getRemoteLog().logStartOffset()) {
+            return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+        }
+        if (leadership != null
+                && position.lastFetchedEpoch() >= 0
+                && position.lastFetchedEpoch() < current.getState().leaderEpoch()) {
+            LogPosition epochEnd = ClientEpochs.findEpochEnd(
+                    current.getRecords(), current.getState().leaderEpoch(), position.lastFetchedEpoch());
+            if (epochEnd.endOffset() < position.fetchOffset()) {
+                if (!leadership.isEpochMarkerCommitted()) {
+                    // A successor with a longer log may have committed these records.
+                    addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
+                    return true;
+                }
+                return addImmediateResult(result, current, Errors.NONE, epochEnd, -1);
+            }
+        }
+        long offset = current.getRemoteLog().skipGaps(position.fetchOffset());
+        if (offset > current.getRecords().getEndOffset()) {
+            return evaluateOffsetAboveLog(current, result);
+        }
+        int preferredReplicaId =
+                leadership != null && hasRack ? findPreferredReplica(current, options.clientRack()) : -1;
+        if (preferredReplicaId >= 0) {
+            return addImmediateResult(result, current, Errors.NONE, null, preferredReplicaId);
+        }
+        if (offset >= current.getRecords().getHighWatermark()) {
+            addRecords(result, current, Unpooled.EMPTY_BUFFER);
+            return false;
+        }
+        readRecords(current, offset, result);
+        return true;
+    }
+
+    private void readRecords(ServedPartition current, long offset, ShardFetchResult result) {
+
+        int maxBytes = Math.min(position.maxBytes(), result.getRemainingBytes());
+        TailRange range = current.getRecords().findTailRange(offset, maxBytes);
+        ByteBuf records = Unpooled.EMPTY_BUFFER;
+        if (range == null) {
+            // An equal share of the response lets every cold partition of a wide fetch advance.
+            int shareBytes = Math.max(
+                    result.getMaxBytes() / partitionSet.getRoundPartitionCount(),
+                    Math.min(MIN_COLD_READ_BYTES, result.getMaxBytes()));
+            int readBytes = Math.max(Math.min(position.maxBytes(), shareBytes), 1);
+            PendingColdReads.Read read = coldReads.getRead(partitionSet.getClientKey(), current, offset, readBytes);
+            result.markBacklogged();
+            int sizeBytes = read.getSizeBytes(maxBytes);
+            if (sizeBytes == 0) {
+                read.addFetcher(this);
+                result.markAwaitingColdRead();
+            } else if (result.reserveRecords(sizeBytes, position.maxBytes()) && result.takesRecords()) {
+                records = read.takeBatches(sizeBytes, readBytes);
+            }
+        } else if (result.reserveRecords(range.getSizeBytes(), position.maxBytes())) {
+            if (range.getEndOffset() < current.getRecords().getHighWatermark()) {
+                result.markBacklogged();
+            }
+            if (result.takesRecords()) {
+                records = allocator.ioBuffer(range.getSizeBytes());
+                range.copyTo(records);
+            }
+        }
+        addRecords(result, current, records);
+    }
+
+    /** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
+    private boolean evaluateOffsetAboveLog(ServedPartition current, ShardFetchResult result) {
+        Leadership leadership = current.getLeadership();
+        if (confirmation != null && confirmation.isDone()) {
+            boolean proven = !confirmation.isCompletedExceptionally()
+                    && confirmedEpoch == current.getState().leaderEpoch();
+            confirmation = null;
+            if (proven) {
+                return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+            }
+        }
+        if (confirmation == null && leadership != null && leadership.hasMinimumIsr()) {
+            confirmedEpoch = current.getState().leaderEpoch();
+            confirmation = leadership.confirmLeadership();
+            loop.handleCompletion(confirmation, ignored -> markChanged(), failure -> markChanged());
+        }
+        if (confirmation != null) {
+            result.markAwaitingConfirmation();
+        }
+        addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
+        return true;
+    }
+
+    /** Returns an in-sync follower in the client's rack, unless the leader is there, or -1. */
+    private int findPreferredReplica(ServedPartition current, String clientRack) {
+        List<Integer> brokersInRack = current.getState().isr().stream()
+                .filter(brokerId -> {
+                    BrokerRegistration broker = partitions.getImage().getBroker(brokerId);
+                    return broker != null
+                            && broker.status() == BrokerRegistration.Status.ACTIVE
+                            && clientRack.equals(broker.rack());
+                })
+                .toList();
+        return brokersInRack.isEmpty()
+                        || brokersInRack.contains(current.getState().leaderId())
+                ? -1
+                : brokersInRack.getFirst();
+    }
+
+    private void addRecords(ShardFetchResult result, ServedPartition current, ByteBuf records) {
+        long highWatermark = current.getRecords().getHighWatermark();
+        long logStartOffset = current.getRemoteLog().logStartOffset();
+        if (records.isReadable()
+                || highWatermark != reportedHighWatermark
+                || logStartOffset != reportedLogStartOffset) {
+            reportedHighWatermark = highWatermark;
+            reportedLogStartOffset = logStartOffset;
+            result.addEntry(
+                    new ReadSession.PartitionRead(
+                            partitionId, Errors.NONE, highWatermark, logStartOffset, records, null, -1),
+                    position.maxBytes());
+        }
+    }
+
+    private boolean addImmediateResult(
+            ShardFetchResult result,
+            ServedPartition current,
+            Errors error,
+            @Nullable LogPosition divergingPosition,
+            int preferredReplicaId) {
+        reportedHighWatermark = Long.MIN_VALUE;
+        result.requireImmediateResponse();
+        result.addEntry(
+                new ReadSession.PartitionRead(
+                        partitionId,
+                        error,
+                        current.getRecords().getHighWatermark(),
+                        current.getRemoteLog().logStartOffset(),
+                        Unpooled.EMPTY_BUFFER,
+                        divergingPosition,
+                        preferredReplicaId),
+                0);
+        return true;
+    }
+
+    /** Adds an error. The fetch keeps waiting unless the result requires an immediate response. */
+    private void addError(ShardFetchResult result, Errors error) {
+        reportedHighWatermark = Long.MIN_VALUE;
+        result.addEntry(new ReadSession.PartitionRead(partitionId, error, -1, -1, Unpooled.EMPTY_BUFFER, null, -1), 0);
+    }
+
+    private void cancelConfirmation() {
+        if (confirmation != null) {
+            confirmation.cancel(false);
+            confirmation = null;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.tierlog.broker.fetch;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one shard found for one fetch when it examined the changed partitions. Handed to the session's shard afterwards. */
+final class ShardFetchResult {
+    /** The result for one partition, with the limit that only the first batch of a response may exceed. */
+    record Entry(ReadSession.PartitionRead read, int maxBytes) {}
+
+    private final ReadSession.FetchOptions options;
+    private final boolean takesRecords;
+    private final int maxBytes;
+    private final List<Entry> entries = new ArrayList<>();
+    private long recordBytes;
+    private boolean immediateResponseRequired;
+    private boolean backlogged;
+    private boolean awaitingColdRead;
+    private boolean awaitingConfirmation;
+
+    /** Creates a round that reads up to {@code maxBytes}, or without {@code takesRecords} only measures them. */
+    ShardFetchResult(ReadSession.FetchOptions options, boolean takesRecords, int maxBytes) {
+        this.options = options;
+        this.takesRecords = takesRecords;
+        this.maxBytes = maxBytes;
+    }
+
+    ReadSession.FetchOptions getOptions() {
+        return options;
+    }
+
+    boolean takesRecords() {
+        return takesRecords;
+    }
+
+    int getMaxBytes() {
+        return maxBytes;
+    }
+
+    int getRemainingBytes() {
+        return (int) Math.max(maxBytes - recordBytes, 0);
+    }
+
+    /** Counts {@code sizeBytes} of records if they fit into the limits, which the first records always do. */
+    boolean reserveRecords(int sizeBytes, int partitionMaxBytes) {
+        if (recordBytes > 0 && sizeBytes > Math.min(partitionMaxBytes, getRemainingBytes())) {
+            backlogged = true;
+            return false;
+        }
+        recordBytes += sizeBytes;
+        return true;
+    }
+
+    long getRecordBytes() {
+        return recordBytes;
+    }
+
+    void addEntry(ReadSession.PartitionRead read, int partitionMaxBytes) {
+        entries.add(new Entry(read, partitionMaxBytes));
+    }
+
+    List<Entry> getEntries() {
+        return entries;
+    }
+
+    /** Notes a result that the client must act on, which ends the fetch at once. */
+    void requireImmediateResponse() {
+        immediateResponseRequired = true;
+    }
+
+    boolean isImmediateResponseRequired() {
+        return immediateResponseRequired;
+    }
+
+    /** Notes that more records are available than the round returns, so waiting would gain nothing. */
+    void markBacklogged() {
+        backlogged = true;
+    }
+
+    boolean isBacklogged() {
+        return backlogged;
+    }
+
+    void markAwaitingColdRead() {
+        awaitingColdRead = true;
+    }
+
+    boolean isAwaitingColdRead() {
+        return awaitingColdRead;
+    }
+
+    void markAwaitingConfirmation() {
+        awaitingConfirmation = true;
+    }
+
+    boolean isAwaitingConfirmation() {
+        return awaitingConfirmation;
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.fetch;
+
+import org.jspecify.annotations.NullMarked;

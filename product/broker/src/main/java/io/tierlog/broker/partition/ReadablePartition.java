@@ -1,0 +1,45 @@
+package io.tierlog.broker.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.EpochStart;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.storage.TailRange;
+import io.tierlog.storage.TimestampMatch;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The records and epochs that clients can read from one replica, under one version of its metadata. Used on its shard. */
+public interface ReadablePartition {
+    /** Returns the committed remote chain, with the log start offset and the gaps. */
+    RemoteLog getRemoteLog();
+
+    /** Returns the offset below which reads use the remote tier. */
+    long getLocalStartOffset();
+
+    /** Returns the exclusive end of the records that a consumer may read. */
+    long getHighWatermark();
+
+    /** Returns the exclusive end of the records, committed or not. */
+    long getEndOffset();
+
+    /** Returns the epochs that have records, in either tier, and the current one, in ascending order. */
+    List<EpochStart> getEpochs();
+
+    /** Returns the end offset that clients are given for the last of {@link #getEpochs}. */
+    long getLastEpochEndOffset();
+
+    /** Returns the committed batches at {@code offset} in the tail cache, or null if they need {@link #readBatches}. */
+    @Nullable
+    TailRange findTailRange(long offset, int maxBytes);
+
+    /** Reads committed batches from the disk or the store: at least one, and otherwise at most {@code maxBytes}. */
+    CompletableFuture<ByteBuf> readBatches(long offset, int maxBytes, String clientKey);
+
+    /** Returns the first committed record at or after {@code timestamp}. */
+    CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp);
+
+    /** Returns the first committed record with the highest timestamp. */
+    CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp();
+}

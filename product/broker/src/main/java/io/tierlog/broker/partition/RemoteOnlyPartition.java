@@ -1,0 +1,67 @@
+package io.tierlog.broker.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.EpochStart;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.storage.TailRange;
+import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.PartitionTiering;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The records of a read-only leader: only the remote chain, because its local log may be stale. */
+public record RemoteOnlyPartition(PartitionTiering tiering, RemoteLog remoteLog) implements ReadablePartition {
+    @Override
+    public RemoteLog getRemoteLog() {
+        return remoteLog;
+    }
+
+    @Override
+    public long getLocalStartOffset() {
+        return remoteLog.endOffset();
+    }
+
+    @Override
+    public long getHighWatermark() {
+        return remoteLog.endOffset();
+    }
+
+    @Override
+    public long getEndOffset() {
+        return remoteLog.endOffset();
+    }
+
+    @Override
+    public List<EpochStart> getEpochs() {
+        return remoteLog.epochs();
+    }
+
+    @Override
+    public long getLastEpochEndOffset() {
+        // The end of the lost tail is unknown. With the offset ceiling, no client detects a truncation.
+        return remoteLog.endOffset() + PartitionState.OFFSET_CEILING_DISTANCE;
+    }
+
+    @Override
+    public @Nullable TailRange findTailRange(long offset, int maxBytes) {
+        return null;
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> readBatches(long offset, int maxBytes, String clientKey) {
+        return tiering.readBatches(offset, getHighWatermark(), maxBytes, true, clientKey);
+    }
+
+    @Override
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp) {
+        return tiering.findTimestamp(timestamp, getHighWatermark(), true);
+    }
+
+    @Override
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp() {
+        return tiering.findMaxTimestamp(getHighWatermark(), true);
+    }
+}

@@ -1,0 +1,81 @@
+package io.tierlog.broker.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.EpochStart;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.TailRange;
+import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.PartitionTiering;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The records of a writable leader or a follower: the remote chain, and the local log that continues it. */
+public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog remoteLog)
+        implements ReadablePartition {
+    @Override
+    public RemoteLog getRemoteLog() {
+        return remoteLog;
+    }
+
+    @Override
+    public long getLocalStartOffset() {
+        return log.getStartOffset();
+    }
+
+    @Override
+    public long getHighWatermark() {
+        return log.getHighWatermark();
+    }
+
+    @Override
+    public long getEndOffset() {
+        return log.getEndOffset();
+    }
+
+    @Override
+    public List<EpochStart> getEpochs() {
+        // Without the empty epochs every leader gives the same answers, including one that was rebuilt from the remote
+        // end.
+        List<EpochStart> history = new ArrayList<>(remoteLog.epochs());
+        int lastRemoteEpoch = remoteLog.getEndPosition().epoch();
+        List<EpochStart> epochMarkers = log.getEpochs();
+        for (int index = 0; index < epochMarkers.size(); index++) {
+            EpochStart epochMarker = epochMarkers.get(index);
+            boolean empty = index + 1 < epochMarkers.size()
+                    && epochMarkers.get(index + 1).startOffset() == epochMarker.startOffset();
+            if (epochMarker.epoch() > lastRemoteEpoch && !empty) {
+                history.add(epochMarker);
+            }
+        }
+        return history;
+    }
+
+    @Override
+    public long getLastEpochEndOffset() {
+        return log.getEndOffset();
+    }
+
+    @Override
+    public @Nullable TailRange findTailRange(long offset, int maxBytes) {
+        return offset < log.getStartOffset() ? null : log.findTailRange(offset, log.getHighWatermark(), maxBytes);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> readBatches(long offset, int maxBytes, String clientKey) {
+        return tiering.readBatches(offset, getHighWatermark(), maxBytes, false, clientKey);
+    }
+
+    @Override
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp) {
+        return tiering.findTimestamp(timestamp, getHighWatermark(), false);
+    }
+
+    @Override
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp() {
+        return tiering.findMaxTimestamp(getHighWatermark(), false);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.partition;
+
+import org.jspecify.annotations.NullMarked;

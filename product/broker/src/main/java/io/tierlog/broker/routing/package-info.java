@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.routing;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,134 @@
+package io.tierlog.broker.write;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.routing.ShardLink;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.replication.protocol.TickQueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch on its way from the calling shard to the partition's leader, and its outcome on the way back. One shard at a
+ * time owns it; it is its own task in both directions, so that a batch costs a single allocation.
+ */
+public final class AppendOperation implements Runnable {
+    private final ShardLink<AppendQueue> link;
+    private final PartitionId partitionId;
+    private final int leaderEpoch;
+    private final boolean waitForIsr;
+    private final boolean useLogAppendTime;
+    private final int timeoutMs;
+    private final AppendCallback callback;
+    private @Nullable ByteBuf batch;
+    private long baseOffset;
+    private long endOffset;
+    private long maxTimestamp;
+    private long logStartOffset;
+    private int throttleTimeMs;
+    private int waitedTicks;
+    private @Nullable RequestException failure;
+
+    public AppendOperation(
+            ShardLink<AppendQueue> link,
+            PartitionId partitionId,
+            int leaderEpoch,
+            ByteBuf batch,
+            boolean waitForIsr,
+            boolean useLogAppendTime,
+            int timeoutMs,
+            AppendCallback callback) {
+        this.link = link;
+        this.partitionId = partitionId;
+        this.leaderEpoch = leaderEpoch;
+        this.batch = batch;
+        this.waitForIsr = waitForIsr;
+        this.useLogAppendTime = useLogAppendTime;
+        this.timeoutMs = timeoutMs;
+        this.callback = callback;
+    }
+
+    public void submitAppend() {
+        link.requests().postTask(this);
+    }
+
+    @Override
+    public void run() {
+        if (batch != null) {
+            link.owner().submitOperation(this);
+        } else if (failure != null) {
+            callback.onFailed(failure);
+        } else {
+            callback.onAppended(baseOffset, useLogAppendTime ? maxTimestamp : -1, logStartOffset, throttleTimeMs);
+        }
+    }
+
+    PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    int getLeaderEpoch() {
+        return leaderEpoch;
+    }
+
+    ByteBuf getBatch() {
+        return Objects.requireNonNull(batch);
+    }
+
+    boolean waitsForIsr() {
+        return waitForIsr;
+    }
+
+    int getTimeoutMs() {
+        return timeoutMs;
+    }
+
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Records where the batch is in the log, and releases its bytes. */
+    void setAppended(long batchBaseOffset, long batchEndOffset, long batchMaxTimestamp, int delayMs) {
+        baseOffset = batchBaseOffset;
+        endOffset = batchEndOffset;
+        maxTimestamp = batchMaxTimestamp;
+        throttleTimeMs = delayMs;
+        releaseBatch();
+    }
+
+    void completeAppend(long currentLogStartOffset) {
+        logStartOffset = currentLogStartOffset;
+        link.responses().postTask(this);
+    }
+
+    void failAppend(RequestException cause) {
+        releaseBatch();
+        failure = cause;
+        link.responses().postTask(this);
+    }
+
+    /** Counts one tick for each operation of {@code queue}, and removes and fails those whose timeout has passed. */
+    static void expireOperations(ArrayDeque<AppendOperation> queue) {
+        List<AppendOperation> expired = new ArrayList<>();
+        queue.removeIf(operation ->
+                operation.waitedTicks++ * TickQueue.TICK_INTERVAL.toMillis() >= Math.max(operation.timeoutMs, 1)
+                        && expired.add(operation));
+        for (AppendOperation operation : expired) {
+            operation.failAppend(new RequestException(
+                    Errors.REQUEST_TIMED_OUT,
+                    "The batch for partition=%s was not committed within timeoutMs=%d"
+                            .formatted(operation.partitionId, operation.timeoutMs)));
+        }
+    }
+
+    void releaseBatch() {
+        if (batch != null) {
+            batch.release();
+            batch = null;
+        }
+    }
+}

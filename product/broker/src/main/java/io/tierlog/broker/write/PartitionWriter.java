@@ -1,0 +1,231 @@
+package io.tierlog.broker.write;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.replication.leader.PartitionLeader;
+import io.tierlog.storage.AppendedBatch;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.tiering.PartitionTiering;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write path of one partition in one leader epoch: it admits batches and acknowledges them. Owned by the shard's
+ * event loop.
+ */
+public final class PartitionWriter {
+    private static final Duration WRITE_STOP_DURATION = Duration.ofMinutes(1);
+    private static final int MIN_CONFIRMATION_TIMEOUT_MS = 1_000;
+
+    private final EventLoop loop;
+    private final ServedPartition partition;
+    private final LocalLog log;
+    private final PartitionTiering tiering;
+    private final PartitionLeader leader;
+    private final AppendQueue appendQueue;
+    private final SegmentRoller roller;
+    private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
+    private final ArrayDeque<AppendOperation> awaitingSync = new ArrayDeque<>(0);
+    private @Nullable Timer writeStopTimer;
+    private boolean tickRequested;
+
+    public PartitionWriter(
+            NodeEnvironment environment,
+            EventLoop loop,
+            ServedPartition partition,
+            LocalLog log,
+            PartitionTiering tiering,
+            PartitionLeader leader,
+            AppendQueue appendQueue) {
+        this.loop = loop;
+        this.partition = partition;
+        this.log = log;
+        this.tiering = tiering;
+        this.leader = leader;
+        this.appendQueue = appendQueue;
+        this.roller = new SegmentRoller(
+                environment,
+                loop,
+                log,
+                tiering::onLogChanged,
+                partition.getTopic().config());
+    }
+
+    /** Appends the batch of {@code operation}, or finds its original if it is a retry; throws if it is refused. */
+    void appendBatch(AppendOperation operation) {
+        if (operation.waitsForIsr() && !leader.hasMinimumIsr()) {
+            throw createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS);
+        }
+        ByteBuf batch = operation.getBatch();
+        AppendedBatch original = log.checkSequence(batch);
+        if (original != null) {
+            operation.setAppended(original.baseOffset(), original.endOffset(), original.maxTimestamp(), 0);
+            return;
+        }
+        int sizeBytes = batch.readableBytes();
+        int delayMs = admitWrite(sizeBytes);
+        long baseOffset = log.getEndOffset();
+        roller.prepareAppend(sizeBytes);
+        leader.appendBatch(batch);
+        appendQueue.countAppend(sizeBytes, log.getEndOffset() - baseOffset);
+        operation.setAppended(
+                baseOffset, log.getEndOffset(), RecordBatches.getMaxTimestamp(batch, batch.readerIndex()), delayMs);
+    }
+
+    /** Completes an appended operation when its batch is committed or, without {@code acks=all}, synced here. */
+    void awaitAcknowledgement(AppendOperation operation) {
+        if (operation.getEndOffset() <= log.getHighWatermark()) {
+            operation.completeAppend(partition.getRemoteLog().logStartOffset());
+            return;
+        }
+        if (!tickRequested) {
+            tickRequested = true;
+            appendQueue.requestTick(this);
+        }
+        if (operation.waitsForIsr()) {
+            awaitingCommit.add(operation);
+        } else {
+            awaitingSync.add(operation);
+            if (operation.getEndOffset() < log.getEndOffset() || awaitingSync.size() == 1) {
+                // The original of a retried batch may be synced already.
+                acknowledgeSynced();
+            }
+        }
+    }
+
+    /**
+     * Reports a sequence gap only once this leader is confirmed. A replaced one lacks its successor's batches, and the
+     * error would make the producer fail or resend under a new producer epoch.
+     */
+    void refuseAfterConfirmation(AppendOperation operation, RequestException refusal) {
+        operation.releaseBatch();
+        CompletableFuture<Void> confirmation = leader.confirmLeadership();
+        Timer timer = loop.schedule(
+                Duration.ofMillis(Math.max(operation.getTimeoutMs(), MIN_CONFIRMATION_TIMEOUT_MS)),
+                () -> confirmation.cancel(false));
+        confirmation.whenComplete((_, _) -> timer.cancel());
+        loop.handleCompletion(
+                confirmation,
+                _ -> operation.failAppend(refusal),
+                _ -> operation.failAppend(partition.createNotLeaderException()));
+    }
+
+    /** Closes the segment that holds the record before {@code endOffset}, if it is open. */
+    public void closeSegmentBelow(long endOffset) {
+        LocalSegment segment = log.findSegment(endOffset - 1);
+        if (segment != null && !segment.isClosed()) {
+            roller.closeSegment();
+        }
+    }
+
+    /** Proposes to record that every committed record is uploaded, unless another record is appended first. */
+    public void recordFullyUploaded() {
+        leader.recordFullyUploaded();
+    }
+
+    /** Closes the open segment for upload if a follower's disk is full, even without further writes. */
+    public void applyDiskPressure() {
+        tiering.getWriteDelayMs(leader.getDiskPressure(), 0);
+    }
+
+    public void acknowledgeCommitted() {
+        acknowledgeBelow(awaitingCommit, log.getHighWatermark());
+    }
+
+    public void acknowledgeSynced() {
+        if (!awaitingSync.isEmpty()) {
+            acknowledgeBelow(awaitingSync, log.getSyncedPosition().endOffset());
+        }
+    }
+
+    /** Refuses writes for a while, so that a full stop finds everything uploaded. */
+    public void stopWrites() {
+        cancelWriteStop();
+        writeStopTimer = loop.schedule(WRITE_STOP_DURATION, () -> writeStopTimer = null);
+    }
+
+    public void onMetadataChanged() {
+        roller.updateConfig(partition.getTopic().config());
+        if (!awaitingCommit.isEmpty() && !leader.hasMinimumIsr()) {
+            failOperations(awaitingCommit, createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND));
+        }
+    }
+
+    void onTick() {
+        AppendOperation.expireOperations(awaitingCommit);
+        AppendOperation.expireOperations(awaitingSync);
+        tickRequested = !awaitingCommit.isEmpty() || !awaitingSync.isEmpty();
+        if (tickRequested) {
+            appendQueue.requestTick(this);
+        }
+    }
+
+    /** Fails every waiting acknowledgement, because the next leader may or may not have its batch. */
+    public void closeWriter() {
+        roller.cancelTimer();
+        cancelWriteStop();
+        if (!awaitingCommit.isEmpty() || !awaitingSync.isEmpty()) {
+            RequestException failure = partition.createNotLeaderException();
+            failOperations(awaitingCommit, failure);
+            failOperations(awaitingSync, failure);
+        }
+    }
+
+    /** Returns how long to throttle the producer, or throws a retriable error if the write must wait. */
+    private int admitWrite(int sizeBytes) {
+        if (writeStopTimer != null) {
+            throw new RequestException(
+                    Errors.KAFKA_STORAGE_ERROR,
+                    "%s accepts no writes, because the cluster is stopping".formatted(partition));
+        }
+        int delayMs = tiering.getWriteDelayMs(leader.getDiskPressure(), sizeBytes);
+        // A batch has fewer than 2^31 records, so this keeps all of them below the ceiling.
+        boolean belowCeiling = log.getEndOffset() - partition.getRemoteLog().endOffset()
+                < PartitionState.OFFSET_CEILING_DISTANCE - Integer.MAX_VALUE;
+        if (delayMs == PartitionTiering.REFUSE_WRITE || !belowCeiling) {
+            throw new RequestException(
+                    Errors.KAFKA_STORAGE_ERROR,
+                    "%s accepts no writes until its upload backlog shrinks (backlogBytes=%d)"
+                            .formatted(partition, tiering.getBacklogBytes()));
+        }
+        return delayMs;
+    }
+
+    private void cancelWriteStop() {
+        if (writeStopTimer != null) {
+            writeStopTimer.cancel();
+            writeStopTimer = null;
+        }
+    }
+
+    private void acknowledgeBelow(ArrayDeque<AppendOperation> queue, long offset) {
+        long logStartOffset = partition.getRemoteLog().logStartOffset();
+        while (!queue.isEmpty() && queue.getFirst().getEndOffset() <= offset) {
+            queue.removeFirst().completeAppend(logStartOffset);
+        }
+    }
+
+    private static void failOperations(ArrayDeque<AppendOperation> queue, RequestException failure) {
+        while (!queue.isEmpty()) {
+            queue.removeFirst().failAppend(failure);
+        }
+    }
+
+    private RequestException createSmallIsrException(Errors error) {
+        PartitionState state = partition.getState();
+        return new RequestException(
+                error,
+                "%s has isr=%s, fewer than min.insync.replicas=%d"
+                        .formatted(partition, state.isr(), state.minIsrSize()));
+    }
+}

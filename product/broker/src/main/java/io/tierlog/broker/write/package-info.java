@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.write;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,138 @@
+package io.tierlog.replication.follower;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.replication.protocol.EpochHistory;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.producer.ProducerTable;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One subscription of a follower: it applies the leader's messages to the log. Owned by the shard's event loop. */
+public final class PartitionFollower {
+    /** The replica that follows. The methods that change its log or role end this subscription. */
+    public interface Owner {
+        void truncateLog(LogPosition position);
+
+        void resetLog(LogPosition position, byte[] producerSnapshot);
+
+        /** Subscribes again after a delay. */
+        void restartRoleLater();
+
+        /** Returns whether the disk is full although no leader throttles its producers for this replica. */
+        boolean isDiskFullOutsideIsr();
+
+        void onCommitted();
+
+        void onSegmentsChanged();
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionFollower.class);
+
+    private final Owner replica;
+    private final LocalLog log;
+    private final FollowerStream stream;
+    private final int leaderEpoch;
+    private int handle;
+    private boolean accepted;
+
+    PartitionFollower(LocalLog log, int leaderEpoch, FollowerStream stream, Owner replica) {
+        this.log = log;
+        this.leaderEpoch = leaderEpoch;
+        this.stream = stream;
+        this.replica = replica;
+    }
+
+    /** Subscribes at the end of the log, which must be synced. */
+    public void startFollowing() {
+        handle = stream.subscribePartition(this, log.getPartitionId(), leaderEpoch, getEndPosition());
+    }
+
+    public void stopFollowing() {
+        stream.unsubscribePartition(handle);
+    }
+
+    public boolean isAccepted() {
+        return accepted;
+    }
+
+    void onDisconnected() {
+        replica.restartRoleLater();
+    }
+
+    public void onSynced() {
+        stream.reportProgress(handle, log.getSyncedPosition());
+    }
+
+    void appendEpochMarker(int epoch) throws CorruptDataException {
+        if (epoch <= log.getLastEpoch() || epoch > leaderEpoch) {
+            throw new CorruptDataException("Marker epoch=%d is outside (lastEpoch=%d, leaderEpoch=%d] (partition=%s)"
+                    .formatted(epoch, log.getLastEpoch(), leaderEpoch, log.getPartitionId()));
+        }
+        log.appendEpochMarker(epoch);
+        replica.onSegmentsChanged();
+    }
+
+    void appendBatches(ByteBuf batches, boolean startsSegment) throws CorruptDataException {
+        if (log.getLastEpoch() == LogPosition.NO_EPOCH) {
+            throw new CorruptDataException("Batches precede the first marker of partition=" + log.getPartitionId());
+        }
+        if (replica.isDiskFullOutsideIsr()) {
+            replica.restartRoleLater();
+            return;
+        }
+        if (startsSegment) {
+            log.closeSegment();
+        }
+        log.appendAsFollower(batches);
+        if (startsSegment) {
+            replica.onSegmentsChanged();
+        }
+    }
+
+    void advanceHighWatermark(long leaderHighWatermark) {
+        accepted = true;
+        log.advanceHighWatermark(Math.min(leaderHighWatermark, log.getEndOffset()));
+        replica.onCommitted();
+    }
+
+    void truncateLog(LogPosition leaderEpochEnd) {
+        LogPosition position = EpochHistory.findTruncationPosition(
+                log.getEpochs(), log.getStartOffset(), log.getEndOffset(), leaderEpochEnd);
+        if (position.endOffset() < log.getHighWatermark()) {
+            // Only more disk faults than the minimum ISR size tolerates lead here. This may be the last copy.
+            LOG.error(
+                    "Keeping the log of partition={}: the leader (leaderEpoch={}) lacks the committed offsets [{}, {})",
+                    log.getPartitionId(),
+                    leaderEpoch,
+                    position.endOffset(),
+                    log.getHighWatermark());
+            replica.restartRoleLater();
+            return;
+        }
+        LOG.debug("Truncating partition={} from {} to {}", log.getPartitionId(), getEndPosition(), position);
+        replica.truncateLog(position);
+    }
+
+    void resetLog(LogPosition position, byte[] producerSnapshot) throws CorruptDataException {
+        if (position.endOffset() < 0 || position.epoch() < LogPosition.NO_EPOCH || position.epoch() > leaderEpoch) {
+            throw new CorruptDataException("Cannot reset partition=%s to %s in leaderEpoch=%d"
+                    .formatted(log.getPartitionId(), position, leaderEpoch));
+        }
+        try {
+            // A reset that fails stops the broker, so the snapshot is checked first.
+            ProducerTable.decodeSnapshot(producerSnapshot);
+        } catch (IOException e) {
+            throw new CorruptDataException(
+                    "Cannot reset partition=%s: %s".formatted(log.getPartitionId(), e.getMessage()));
+        }
+        LOG.debug("Resetting partition={} from {} to {}", log.getPartitionId(), getEndPosition(), position);
+        replica.resetLog(position, producerSnapshot);
+    }
+
+    private LogPosition getEndPosition() {
+        return new LogPosition(log.getLastEpoch(), log.getEndOffset());
+    }
+}

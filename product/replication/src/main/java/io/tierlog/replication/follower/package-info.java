@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.replication.follower;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,27 @@
+package io.tierlog.replication.leader;
+
+/** A partition leader's view of one follower's subscription. Used on the shard's event loop. */
+interface FollowerLink {
+    /** Returns the broker epoch with which the follower connected. */
+    long getBrokerEpoch();
+
+    long getAnsweredProbe();
+
+    float getDiskPressure();
+
+    /** Returns whether no frame has arrived from the follower recently. */
+    boolean isSilent();
+
+    /** Notes that the leader's log has entries that were not sent. */
+    void offerEntries();
+
+    void offerHighWatermark();
+
+    /** Sends a probe, whose answer confirms the leader epoch. */
+    void requestProbe();
+
+    /** Ends the subscription within its epoch, and sends the follower a message that says so. */
+    void revokeSubscription();
+
+    void endSubscription(boolean disconnected);
+}

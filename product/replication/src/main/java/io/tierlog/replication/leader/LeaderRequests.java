@@ -1,0 +1,62 @@
+package io.tierlog.replication.leader;
+
+import io.tierlog.common.Metrics;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends and counts the controller requests of one shard's leaders. Owned by the shard's event loop. */
+final class LeaderRequests {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderRequests.class);
+
+    private final EventLoop loop;
+    private final ControllerClient controller;
+    private final ResignationBackoff resignationBackoff = new ResignationBackoff();
+    private final LongAdder isrShrinkCount;
+    private final LongAdder resignationCount;
+
+    LeaderRequests(EventLoop loop, ControllerClient controller, Metrics metrics) {
+        this.loop = loop;
+        this.controller = controller;
+        this.isrShrinkCount = metrics.createCounter(
+                "isr_shrinks_total", "Proposals to remove a slow or disconnected follower from an ISR");
+        this.resignationCount = metrics.createCounter(
+                "leader_resignations_total", "Requests to give up a partition that could not commit");
+    }
+
+    void onTick() {
+        resignationBackoff.onTick();
+    }
+
+    void countIsrShrinks(int followerCount) {
+        isrShrinkCount.add(followerCount);
+    }
+
+    /** Sends {@code proposal}, and runs {@code onAnswered} after any outcome, because only an image proves one. */
+    void sendProposal(ControllerRequest.AlterPartition proposal, Runnable onAnswered) {
+        loop.handleCompletion(controller.sendRequest(proposal), _ -> onAnswered.run(), _ -> onAnswered.run());
+    }
+
+    /** Requests another leader and returns true, unless {@code stalledTicks} is below the current backoff. */
+    boolean tryResign(PartitionId partitionId, int leaderEpoch, int stalledTicks) {
+        if (!resignationBackoff.tryResign(stalledTicks)) {
+            return false;
+        }
+        LOG.debug(
+                "Resigning from partition={} (leaderEpoch={}): no commit for {} ticks",
+                partitionId,
+                leaderEpoch,
+                stalledTicks);
+        resignationCount.increment();
+        controller.sendRequest(new ControllerRequest.ResignLeadership(partitionId, leaderEpoch));
+        return true;
+    }
+
+    void withdrawReplica(PartitionId partitionId, int leaderEpoch, int brokerId) {
+        controller.sendRequest(new ControllerRequest.WithdrawReplica(partitionId, leaderEpoch, brokerId));
+    }
+}

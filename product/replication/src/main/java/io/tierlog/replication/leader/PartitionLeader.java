@@ -1,0 +1,363 @@
+package io.tierlog.replication.leader;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.replication.protocol.ClusterView;
+import io.tierlog.replication.protocol.Pacing;
+import io.tierlog.replication.protocol.TickQueue;
+import io.tierlog.storage.LocalLog;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader of one partition in one epoch: it appends, feeds {@link CommitState} and applies its results. Owned by the
+ * shard's event loop.
+ */
+public final class PartitionLeader implements Leadership {
+    /** A caller that waits until every required follower has answered {@code probe}. */
+    private record Confirmation(long probe, CompletableFuture<Void> result) {}
+
+    private final LocalLog log;
+    private final int leaderEpoch;
+    private final CommitState commitState;
+    private final LeaderRequests requests;
+    private final Pacing pacing;
+    private final ProbeCounter probes;
+    private final TickQueue ticks;
+    private final DoubleSupplier diskPressure;
+    private final Consumer<PartitionLeader> subscriptionSource;
+    private final Runnable commitListener;
+    private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(0);
+    private Topic topic;
+    private long remoteEndOffset;
+    private boolean proposalInFlight;
+    private boolean tickRequested;
+    private boolean stopped;
+    private int stalledTicks;
+
+    /**
+     * Creates the leader of the epoch in {@code partition}.
+     *
+     * @param subscriptionSource attaches the pending subscriptions for the given leader's epoch
+     * @param commitListener runs after the high watermark has risen or the epoch marker is committed
+     */
+    PartitionLeader(
+            LocalLog log,
+            Topic topic,
+            Partition partition,
+            ClusterView cluster,
+            LeaderRequests requests,
+            Pacing pacing,
+            ProbeCounter probes,
+            TickQueue ticks,
+            DoubleSupplier diskPressure,
+            Consumer<PartitionLeader> subscriptionSource,
+            Runnable commitListener) {
+        PartitionState state = partition.state();
+        this.log = log;
+        this.topic = topic;
+        this.remoteEndOffset = partition.remoteLog().endOffset();
+        this.leaderEpoch = state.leaderEpoch();
+        this.commitState = new CommitState(
+                log.getPartitionId(),
+                cluster::findBroker,
+                state,
+                state.getEffectiveMinIsrSize(topic.config()),
+                remoteEndOffset);
+        this.requests = requests;
+        this.pacing = pacing;
+        this.probes = probes;
+        this.ticks = ticks;
+        this.diskPressure = diskPressure;
+        this.subscriptionSource = subscriptionSource;
+        this.commitListener = commitListener;
+    }
+
+    public int getLeaderEpoch() {
+        return leaderEpoch;
+    }
+
+    @Override
+    public boolean isEpochMarkerCommitted() {
+        return commitState.isEpochMarkerCommitted();
+    }
+
+    @Override
+    public boolean hasMinimumIsr() {
+        return commitState.hasMinimumIsr();
+    }
+
+    /** Returns the highest disk pressure among this broker and the followers that commits wait for. */
+    public float getDiskPressure() {
+        float pressure = (float) diskPressure.getAsDouble();
+        for (FollowerProgress follower : commitState.getRequiredFollowers()) {
+            FollowerLink link = follower.getLink();
+            if (link != null) {
+                pressure = Math.max(pressure, link.getDiskPressure());
+            }
+        }
+        return pressure;
+    }
+
+    /** Appends a validated batch, for which the log store has capacity, and offers it to the followers. */
+    public void appendBatch(ByteBuf batch) {
+        log.appendAsLeader(batch);
+        pacing.countAppend();
+        for (FollowerProgress follower : commitState.getFollowers()) {
+            FollowerLink link = follower.getLink();
+            if (link != null) {
+                link.offerEntries();
+            }
+        }
+        if (commitState.mayBeFullyUploaded()) {
+            proposeChanges();
+        }
+        requestTick();
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership() {
+        Confirmation confirmation = new Confirmation(probes.allocateProbe(), new CompletableFuture<>());
+        confirmations.add(confirmation);
+        for (FollowerProgress follower : commitState.getFollowers()) {
+            requestProbe(follower);
+        }
+        requestTick();
+        completeConfirmations();
+        return confirmation.result();
+    }
+
+    /** Proposes to record that every committed record is uploaded, unless another record is appended first. */
+    public void recordFullyUploaded() {
+        commitState.requestFullyUploaded(log.getEndOffset());
+        proposeChanges();
+        requestTick();
+    }
+
+    LocalLog getLog() {
+        return log;
+    }
+
+    /** Returns the offset below which a follower copies nothing. It is a segment boundary in the local log. */
+    long getResetOffset() {
+        return topic.getPolicy().keepsLocalCopy() ? log.getStartOffset() : remoteEndOffset;
+    }
+
+    /** Returns whether commits wait for {@code follower}, or could resume through it. */
+    boolean needsFollower(FollowerProgress follower) {
+        return commitState.isMember(follower) || !hasMinimumIsr();
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    boolean awaitsProbeAbove(long probe) {
+        return !confirmations.isEmpty() && confirmations.getLast().probe() > probe;
+    }
+
+    public void startEpoch() {
+        log.appendEpochMarker(leaderEpoch);
+        // Only committed records are uploaded, and a restart may have left the high watermark below them.
+        log.advanceHighWatermark(remoteEndOffset);
+        requestTick();
+    }
+
+    public void stopLeading() {
+        stopped = true;
+        for (FollowerProgress follower : commitState.getFollowers()) {
+            FollowerLink link = follower.getLink();
+            if (link != null) {
+                link.endSubscription(false);
+            }
+        }
+        failConfirmations(Errors.NOT_LEADER_OR_FOLLOWER, "The leadership has ended");
+    }
+
+    /** Applies later metadata of this leader epoch. */
+    public void updateMetadata(Topic newTopic, Partition partition) {
+        topic = newTopic;
+        remoteEndOffset = partition.remoteLog().endOffset();
+        FollowerProgress[] previousFollowers = commitState.getFollowers();
+        commitState.updateMetadata(
+                partition.state(), partition.state().getEffectiveMinIsrSize(topic.config()), remoteEndOffset);
+        for (FollowerProgress follower : previousFollowers) {
+            FollowerLink link = follower.getLink();
+            if (link != null && commitState.findFollower(follower.getBrokerId()) == null) {
+                link.revokeSubscription();
+            }
+        }
+        if (Arrays.stream(commitState.getFollowers()).anyMatch(follower -> follower.getLink() == null)) {
+            subscriptionSource.accept(this);
+        }
+        proposeChanges();
+        advanceHighWatermark();
+        completeConfirmations();
+        requestTick();
+    }
+
+    /** Returns the progress of an assigned follower, or null for any other broker. */
+    @Nullable
+    FollowerProgress findFollower(int brokerId) {
+        return commitState.findFollower(brokerId);
+    }
+
+    void onSubscribed(FollowerProgress follower, LogPosition syncedPosition) {
+        if (!confirmations.isEmpty()) {
+            requestProbe(follower);
+        }
+        onProgress(follower, syncedPosition);
+        requestTick();
+    }
+
+    void onUnsubscribed(FollowerProgress follower, boolean disconnected) {
+        follower.clearLink(disconnected);
+        if (!stopped) {
+            if (disconnected) {
+                proposeChanges();
+            }
+            requestTick();
+        }
+    }
+
+    void onProgress(FollowerProgress follower, LogPosition syncedPosition) {
+        if (syncedPosition.epoch() != leaderEpoch) {
+            return;
+        }
+        follower.setSyncedOffset(syncedPosition.endOffset());
+        if (commitState.isCandidate(follower)) {
+            proposeChanges();
+        }
+        advanceHighWatermark();
+    }
+
+    /**
+     * Withdraws from the leadership and the ISR if a follower that has every committed record needs damaged batches. They are
+     * then uncommitted, and perhaps no replica can repair them. A follower whose {@code requiredOffset} is committed has an
+     * old disk and cannot take over, so it waits for the repair or the eviction of the segment.
+     */
+    void onDamageBlocksFollower(FollowerProgress follower, long requiredOffset) {
+        if (requiredOffset < Math.max(log.getHighWatermark(), remoteEndOffset)) {
+            return;
+        }
+        if (commitState.isMember(follower)
+                || commitState.getState().eligibleReplicas().contains(follower.getBrokerId())) {
+            requests.withdrawReplica(
+                    log.getPartitionId(), leaderEpoch, commitState.getState().leaderId());
+        }
+    }
+
+    /** Moves the high watermark to the lowest offset that the leader and every required follower have synced. */
+    public void advanceHighWatermark() {
+        long offset = stopped
+                ? CommitState.NO_COMMIT
+                : commitState.advanceHighWatermark(log.getSyncedPosition(), log.getHighWatermark());
+        if (offset == CommitState.NO_COMMIT) {
+            return;
+        }
+        stalledTicks = 0;
+        log.advanceHighWatermark(offset);
+        for (FollowerProgress follower : commitState.getFollowers()) {
+            FollowerLink link = follower.getLink();
+            if (link != null) {
+                link.offerHighWatermark();
+            }
+        }
+        commitListener.run();
+        completeConfirmations();
+    }
+
+    void completeConfirmations() {
+        if (confirmations.isEmpty()) {
+            return;
+        }
+        if (!hasMinimumIsr()) {
+            PartitionState state = commitState.getState();
+            failConfirmations(
+                    Errors.OFFSET_NOT_AVAILABLE,
+                    "isr=%s is smaller than min.insync.replicas=%d".formatted(state.isr(), state.minIsrSize()));
+            return;
+        }
+        long confirmedProbe = commitState.getConfirmedProbe(probes.getLastProbe());
+        while (!confirmations.isEmpty() && confirmations.getFirst().probe() <= confirmedProbe) {
+            confirmations.removeFirst().result().complete(null);
+        }
+    }
+
+    private void onTick() {
+        tickRequested = false;
+        if (stopped) {
+            return;
+        }
+        confirmations.removeIf(confirmation -> confirmation.result().isDone());
+        long pendingProbe =
+                confirmations.isEmpty() ? 0 : confirmations.getFirst().probe();
+        commitState.onTick(log.getSyncedPosition().endOffset(), pendingProbe);
+        ControllerRequest.AlterPartition openProposal = commitState.getOpenProposal();
+        if (openProposal != null && !proposalInFlight) {
+            sendProposal(openProposal);
+        }
+        proposeChanges();
+        advanceHighWatermark();
+        boolean commitPending = !isEpochMarkerCommitted() || log.getHighWatermark() < log.getEndOffset();
+        stalledTicks = commitPending && hasMinimumIsr() ? stalledTicks + 1 : 0;
+        // A leader that has resigned serves until an image shows another epoch, and resigns again if the stall lasts.
+        if (stalledTicks > 0
+                && commitState.isLeaderSuspect(log.getSyncedPosition(), log.getHighWatermark())
+                && requests.tryResign(log.getPartitionId(), leaderEpoch, stalledTicks)) {
+            stalledTicks = 0;
+        }
+        if (commitPending || !confirmations.isEmpty() || commitState.needsTick(log.getEndOffset())) {
+            requestTick();
+        }
+    }
+
+    private void proposeChanges() {
+        CommitState.Proposal proposal = commitState.proposeChanges(log.getEndOffset(), log.getHighWatermark());
+        if (proposal != null) {
+            requests.countIsrShrinks(proposal.removedFollowerIds().size());
+            sendProposal(proposal.request());
+        }
+    }
+
+    private void sendProposal(ControllerRequest.AlterPartition proposal) {
+        proposalInFlight = true;
+        requests.sendProposal(proposal, () -> proposalInFlight = false);
+    }
+
+    private void requestProbe(FollowerProgress follower) {
+        FollowerLink link = follower.getLink();
+        if (link != null) {
+            link.requestProbe();
+        }
+    }
+
+    private void requestTick() {
+        if (!tickRequested) {
+            tickRequested = true;
+            ticks.addTask(this::onTick);
+        }
+    }
+
+    private void failConfirmations(Errors error, String reason) {
+        while (!confirmations.isEmpty()) {
+            confirmations
+                    .removeFirst()
+                    .result()
+                    .completeExceptionally(new RequestException(
+                            error,
+                            "Cannot confirm leaderEpoch=%d of partition=%s: %s"
+                                    .formatted(leaderEpoch, log.getPartitionId(), reason)));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.tierlog.replication.leader;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.ZstdCodec;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.replication.protocol.ClusterView;
+import io.tierlog.replication.protocol.FrameCompressor;
+import io.tierlog.replication.protocol.Pacing;
+import io.tierlog.replication.protocol.RangeReader;
+import io.tierlog.replication.protocol.TickQueue;
+import io.tierlog.storage.LocalLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The partition leaders of one shard and their streams to the followers. Owned by the shard's event loop. */
+public final class ShardLeaders {
+    private static final float RELEVANT_DISK_PRESSURE = 0.25f;
+
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final ClusterView cluster;
+    private final RangeReader rangeReader;
+    private final Pacing pacing;
+    private final DoubleSupplier diskPressure;
+    private final @Nullable ZstdCodec crossRackCodec;
+    private final Function<PartitionId, @Nullable PartitionLeader> leaderLookup;
+    private final LeaderRequests requests;
+    private final ProbeCounter probes = new ProbeCounter();
+    private final TickQueue ticks = new TickQueue();
+    private final List<LeaderStream> streams = new ArrayList<>();
+    private long lastFlushNanos;
+    private boolean flushScheduled;
+
+    /** With a {@code crossRackCodec}, the frames for followers in other racks are compressed. */
+    public ShardLeaders(
+            NodeEnvironment environment,
+            EventLoop loop,
+            ClusterView cluster,
+            ControllerClient controller,
+            RangeReader rangeReader,
+            Pacing pacing,
+            DoubleSupplier diskPressure,
+            @Nullable ZstdCodec crossRackCodec,
+            Function<PartitionId, @Nullable PartitionLeader> leaderLookup) {
+        this.environment = environment;
+        this.loop = loop;
+        this.cluster = cluster;
+        this.rangeReader = rangeReader;
+        this.pacing = pacing;
+        this.diskPressure = diskPressure;
+        this.crossRackCodec = crossRackCodec;
+        this.leaderLookup = leaderLookup;
+        this.requests = new LeaderRequests(loop, controller, environment.metrics());
+        this.lastFlushNanos = environment.clock().getMonotonicNanos();
+    }
+
+    /** Creates a leader; {@code commitListener} runs after its high watermark has risen or its epoch marker is committed. */
+    public PartitionLeader createLeader(LocalLog log, Topic topic, Partition partition, Runnable commitListener) {
+        return new PartitionLeader(
+                log,
+                topic,
+                partition,
+                cluster,
+                requests,
+                pacing,
+                probes,
+                ticks,
+                diskPressure,
+                this::attachSubscriptions,
+                commitListener);
+    }
+
+    /** Attaches the subscriptions that arrived before {@code leader} had started its epoch. */
+    public void attachSubscriptions(PartitionLeader leader) {
+        List.copyOf(streams).forEach(stream -> stream.attachSubscription(leader));
+    }
+
+    public ConnectionHandler acceptStream(Connection connection) {
+        LeaderStream stream =
+                new LeaderStream(environment, loop, cluster, rangeReader, probes, new StreamOwner(), connection);
+        streams.add(stream);
+        return stream;
+    }
+
+    /** Returns whether any follower reports disk pressure. */
+    public boolean hasFollowerDiskPressure() {
+        return streams.stream().anyMatch(stream -> stream.getDiskPressure() >= RELEVANT_DISK_PRESSURE);
+    }
+
+    /** Advances the timeouts of the streams and of the leaders that have unfinished work. */
+    public void onTick() {
+        requests.onTick();
+        List.copyOf(streams).forEach(LeaderStream::onTick);
+        ticks.runTasks();
+    }
+
+    private void flushStreams() {
+        flushScheduled = false;
+        lastFlushNanos = environment.clock().getMonotonicNanos();
+        for (LeaderStream stream : streams) {
+            stream.flushMessages();
+        }
+    }
+
+    private final class StreamOwner implements LeaderStream.Owner {
+        @Override
+        public @Nullable PartitionLeader findLeader(PartitionId partitionId) {
+            return leaderLookup.apply(partitionId);
+        }
+
+        /** Links between racks or availability zones have the least bandwidth, and are often billed by the byte. */
+        @Override
+        public @Nullable FrameCompressor createCompressor(int followerId) {
+            BrokerRegistration leader = cluster.findBroker(cluster.getBrokerId());
+            BrokerRegistration follower = cluster.findBroker(followerId);
+            boolean crossRack = leader != null && follower != null && !Objects.equals(leader.rack(), follower.rack());
+            return crossRack && crossRackCodec != null ? new FrameCompressor(crossRackCodec) : null;
+        }
+
+        /** Sends what the streams have pending, at the end of the loop iteration or when the pacing allows. */
+        @Override
+        public void requestFlush() {
+            if (flushScheduled) {
+                return;
+            }
+            flushScheduled = true;
+            long delayNanos = lastFlushNanos
+                    + pacing.getFlushIntervalNanos(streams.size())
+                    - environment.clock().getMonotonicNanos();
+            if (delayNanos > 0) {
+                loop.schedule(delayNanos, ShardLeaders.this::flushStreams);
+            } else {
+                loop.execute(ShardLeaders.this::flushStreams);
+            }
+        }
+
+        @Override
+        public void onStreamClosed() {
+            streams.removeIf(LeaderStream::isClosed);
+        }
+    }
+}

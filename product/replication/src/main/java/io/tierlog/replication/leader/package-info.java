@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.replication.leader;
+
+import org.jspecify.annotations.NullMarked;

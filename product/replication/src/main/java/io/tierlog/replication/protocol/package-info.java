@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.replication.protocol;
+
+import org.jspecify.annotations.NullMarked;

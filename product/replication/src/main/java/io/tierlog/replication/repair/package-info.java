@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.replication.repair;
+
+import org.jspecify.annotations.NullMarked;
