@@ -11,6 +11,8 @@ import io.tierlog.storage.LocalLog;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
@@ -68,6 +70,31 @@ class RetentionTest {
         fixture.simulation.runFor(SECOND);
         assertThat(fixture.getRemoteLog(0).logStartOffset()).isEqualTo(42 - 31);
         fixture.checkHistory(0, 1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "retention.bytes=500, 3",
+        "retention.bytes=500, 40",
+        "retention.bytes=5000, 40",
+        "retention.ms=1000, 3",
+        "retention.ms=1000, 40"
+    })
+    void removesNothingUnderALimitThatWasLiftedWhileTheLeadersMetadataWasLate(String limit, int segmentCount) {
+        TieringFixture fixture = new TieringFixture(11, 1);
+        fixture.writeSegments(0, segmentCount, 2, 100);
+        fixture.waitUntilUploaded();
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        fixture.controller.imageDelay = Duration.ofMillis(1500);
+
+        fixture.alterSettings(limit);
+        fixture.simulation.runFor(SECOND);
+        fixture.alterSettings(limit.split("=")[0] + "=-1");
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(fixture.getRemoteLog(0).logStartOffset()).isZero();
+
+        fixture.alterSettings(limit);
+        fixture.simulation.runUntil(() -> fixture.getRemoteLog(0).logStartOffset() > 0, Duration.ofSeconds(3));
     }
 
     @Test

@@ -34,6 +34,7 @@ final class TestController implements ControllerClient {
     MetadataImage image = MetadataImage.EMPTY;
     Function<ControllerRequest<?>, Fault> faultInjector = _ -> Fault.NONE;
     int maxReorderingMicros = 1;
+    Duration imageDelay = Duration.ZERO;
 
     private final Simulation simulation;
     private final DecisionInputs inputs;
@@ -92,7 +93,13 @@ final class TestController implements ControllerClient {
 
     private void publishEntry(EntryBuilder entry) {
         image = image.applyEntry(new MetadataPosition(1, image.position().index() + 1), entry.getRecords());
-        imageListeners.forEach(listener -> listener.accept(image));
+        MetadataImage newImage = image;
+        Runnable deliverImage = () -> imageListeners.forEach(listener -> listener.accept(newImage));
+        if (imageDelay.isZero()) {
+            deliverImage.run();
+        } else {
+            simulation.schedule(imageDelay, deliverImage);
+        }
     }
 
     private void advanceTimePeriodically() {

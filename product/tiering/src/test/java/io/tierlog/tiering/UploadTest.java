@@ -189,6 +189,7 @@ class UploadTest {
                 : TestController.Fault.NONE;
         for (int partition = 0; partition < 4; partition++) {
             fixture.writeSegments(partition, 30, 1, 10);
+            fixture.simulation.runFor(Duration.ofSeconds(1));
         }
 
         fixture.simulation.runUntil(() -> fixture.getRemoteLog(3).endOffset() == 30, Duration.ofSeconds(30));

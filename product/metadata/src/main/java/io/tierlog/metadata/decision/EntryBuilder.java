@@ -65,7 +65,9 @@ public final class EntryBuilder {
     @SuppressWarnings("unchecked") // Each case returns the result type that its request declares.
     public <R> R decideRequest(ControllerRequest<R> request) {
         requireFormat();
-        if (request instanceof ControllerRequest.AdvanceLogStart || request instanceof ControllerRequest.DeleteTopic) {
+        if (request instanceof ControllerRequest.AdvanceLogStart
+                || request instanceof ControllerRequest.ExpireSegments
+                || request instanceof ControllerRequest.DeleteTopic) {
             requireDeletionCapacity();
         }
         return (R) dispatchRequest(request);
@@ -179,6 +181,10 @@ public final class EntryBuilder {
             case ControllerRequest.CommitPage commit ->
                 uploads.commitPage(commit.partitionId(), commit.page(), commit.replacedPageId());
             case ControllerRequest.AdvanceLogStart advance -> uploads.advanceLogStart(advance);
+            case ControllerRequest.ExpireSegments expiry -> {
+                RetentionCheck.requireExpired(entry, expiry);
+                uploads.advanceLogStart(expiry.advance());
+            }
             case ControllerRequest.CreatePartitions create -> topics.createPartitions(create);
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(alter);
             case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(delete.topicId());

@@ -82,7 +82,7 @@ public sealed interface ControllerRequest<R> {
             @Nullable UUID replacedPageId) implements ControllerRequest<Done> {}
 
     /**
-     * Raises the log start offset, for retention or DeleteRecords, and queues the segments and pages wholly below it for
+     * Raises the log start offset, for DeleteRecords or an internal topic, and queues the segments and pages wholly below it for
      * deletion. Rejected unless {@code leaderEpoch} is current. {@code expiredPageBytes} is the new {@link
      * PageReference#expiredBytes} of the page that contains the offset, or -1 if the leader does not know it.
      */
@@ -105,6 +105,16 @@ public sealed interface ControllerRequest<R> {
 
     /** Changes nothing. It succeeds once the snapshots in the bucket have every change that a restore needs. */
     record ConfirmSnapshot() implements ControllerRequest<Done> {}
+
+    /**
+     * {@link AdvanceLogStart} for retention, to a segment boundary. The leader's metadata may be late, so the request is
+     * rejected unless the controller's settings, time and chain allow the removal too.
+     *
+     * @param lastCommitTimeMs of the last removed segment; used only if its entry is inside a manifest page
+     * @param backlogBytes the committed batches that are not uploaded, from {@code backlogStartOffset} on
+     */
+    record ExpireSegments(AdvanceLogStart advance, long lastCommitTimeMs, long backlogStartOffset, long backlogBytes)
+            implements ControllerRequest<Done> {}
 
     record AllocateProducerIds() implements ControllerRequest<ProducerIdBlock> {}
 

@@ -54,17 +54,21 @@ public final class RemoteRetention {
             loadedPage.discardEntries();
         }
         if (scan.logStartOffset > replica.getRemoteLog().logStartOffset()) {
-            advanceLogStart(scan.logStartOffset, scan.expiredPageBytes);
+            requestExpiry(scan);
         }
         return scan.nextExpiryTimeMs;
     }
 
-    private void advanceLogStart(long logStartOffset, long expiredPageBytes) {
+    private void requestExpiry(RetentionScan scan) {
         requestPending = true;
         EventLoop loop = replica.getEventLoop();
         loop.handleCompletion(
-                controller.sendRequest(new ControllerRequest.AdvanceLogStart(
-                        replica.getPartitionId(), leaderEpoch, logStartOffset, expiredPageBytes)),
+                controller.sendRequest(new ControllerRequest.ExpireSegments(
+                        new ControllerRequest.AdvanceLogStart(
+                                replica.getPartitionId(), leaderEpoch, scan.logStartOffset, scan.expiredPageBytes),
+                        scan.lastCommitTimeMs,
+                        replica.getRemoteLog().endOffset(),
+                        scan.committedBacklogBytes)),
                 _ -> {
                     backoff.reset();
                     finishRequest();

@@ -28,6 +28,12 @@ final class RetentionScan {
     /** The size of the segments that the new {@code logStartOffset} passes. A page that it passes counts in full. */
     long newlyExpiredBytes;
 
+    /** The commit time of the last segment below the new {@code logStartOffset}. */
+    long lastCommitTimeMs;
+
+    /** The committed bytes above the remote end offset; computed only under a size limit. */
+    long committedBacklogBytes;
+
     boolean passedAllPages;
     long logStartOffset;
     long expiredPageBytes = -1;
@@ -44,8 +50,8 @@ final class RetentionScan {
         this.findEntries = findEntries;
         this.logStartOffset = remoteLog.logStartOffset();
         if (config.retentionBytes() >= 0) {
-            remainingBytes = backlogBytes
-                    - computeUncommittedBytes()
+            committedBacklogBytes = backlogBytes - computeUncommittedBytes();
+            remainingBytes = committedBacklogBytes
                     + remoteLog.pages().stream()
                             .mapToLong(PageReference::sizeBytes)
                             .sum()
@@ -101,6 +107,7 @@ final class RetentionScan {
                 || (config.retentionBytes() >= 0 && remainingBytes - sizeBytes >= config.retentionBytes());
         if (expired) {
             logStartOffset = Math.max(logStartOffset, endOffset);
+            lastCommitTimeMs = commitTimeMs;
             remainingBytes -= sizeBytes;
             newlyExpiredBytes += endOffset > remoteLog.logStartOffset() ? sizeBytes : 0;
         }
