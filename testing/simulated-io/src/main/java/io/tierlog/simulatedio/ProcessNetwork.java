@@ -49,7 +49,7 @@ final class ProcessNetwork implements Network {
     private void establishConnection(
             SimulatedConnection client, Endpoint address, int serviceIndex, long deadlineNanos) {
         SimulatedNetwork.Listener listener = network.listeners.get(address);
-        if (listener != null && !isReachable(listener.process().node)) {
+        if (network.blockedAddresses.contains(address) || (listener != null && !isReachable(listener.process().node))) {
             client.failAt(deadlineNanos);
         } else if (listener == null
                 || !listener.process().isAlive()

@@ -188,7 +188,8 @@ final class SimulatedConnection implements Connection {
                 && !isReset
                 && handler != null
                 && peer != null
-                && !network.isBlocked(peer.node, node)) {
+                && !network.isBlocked(peer.node, node)
+                && !network.blockedAddresses.contains(listenerAddress)) {
             arrivedCount--;
             byte[] content = inboundFrames.poll();
             if (content != null) {

@@ -5,6 +5,7 @@ import io.tierlog.common.io.Network;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class SimulatedNetwork {
     /** The ends that are open, and those that closed without notifying their peer. */
     final Set<SimulatedConnection> connections = new LinkedHashSet<>();
 
+    final Set<Endpoint> blockedAddresses = new HashSet<>();
     BiFunction<Endpoint, byte[], byte[]> frameFilter = (_, frame) -> frame;
     private final Map<Integer, Long> sentBytesByLink = new HashMap<>();
     private final BitSet blockedLinks = new BitSet();
@@ -74,6 +76,16 @@ public final class SimulatedNetwork {
 
     public void healAll() {
         blockedLinks.clear();
+        connections.forEach(SimulatedConnection::resumeDelivery);
+    }
+
+    /** Drops every frame to and from the listener at {@code address}, as a firewall does. Its node's own connections work. */
+    public void blockAddress(Endpoint address) {
+        blockedAddresses.add(address);
+    }
+
+    public void unblockAddress(Endpoint address) {
+        blockedAddresses.remove(address);
         connections.forEach(SimulatedConnection::resumeDelivery);
     }
 

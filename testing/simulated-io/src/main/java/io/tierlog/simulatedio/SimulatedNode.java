@@ -117,6 +117,11 @@ public final class SimulatedNode {
         wallClockOffsetMillis += shift.toMillis();
     }
 
+    /** Moves the monotonic clock of the running process ahead. No real clock does that; it serves to plant a fault. */
+    public void advanceMonotonicClock(Duration shift) {
+        getProcess().monotonicOriginNanos += shift.toNanos();
+    }
+
     /** Lets the fatal errors that match crash the node without failing the simulation. */
     public void allowFatalErrors(Predicate<Throwable> isAllowed) {
         isFatalErrorAllowed = isAllowed;

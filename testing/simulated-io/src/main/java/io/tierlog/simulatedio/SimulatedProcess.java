@@ -18,7 +18,7 @@ final class SimulatedProcess implements Clock, Threads {
 
     final SimulatedNode node;
     final NodeEnvironment environment;
-    private final long monotonicOriginNanos;
+    long monotonicOriginNanos;
     private final List<Event> deferredEvents = new ArrayList<>();
     private boolean isAlive = true;
     private boolean isPaused;

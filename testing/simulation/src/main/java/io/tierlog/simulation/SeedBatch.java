@@ -10,7 +10,8 @@ public final class SeedBatch {
     private SeedBatch() {}
 
     /** Runs the seeds {@code [firstSeed, firstSeed + seedCount)} until {@code maxFailureCount} have failed, and returns the failures. */
-    public static SortedMap<Long, AssertionError> runSeeds(long firstSeed, long seedCount, int maxFailureCount) {
+    public static SortedMap<Long, AssertionError> runSeeds(
+            long firstSeed, long seedCount, int maxFailureCount, FaultSelection selection) {
         SortedMap<Long, AssertionError> failures = new ConcurrentSkipListMap<>();
         AtomicLong nextSeed = new AtomicLong(firstSeed);
         IntStream.range(0, Runtime.getRuntime().availableProcessors())
@@ -20,7 +21,7 @@ public final class SeedBatch {
                             seed < firstSeed + seedCount && failures.size() < maxFailureCount;
                             seed = nextSeed.getAndIncrement()) {
                         try {
-                            new SeedRun(seed).executeRun();
+                            new SeedRun(seed, selection).executeRun();
                         } catch (AssertionError e) {
                             failures.put(seed, e);
                         }

@@ -2,6 +2,10 @@ package io.tierlog.simulation;
 
 import ch.qos.logback.classic.Level;
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.fault.FaultKind;
+import io.tierlog.simulation.fault.Incident;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -27,6 +31,20 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--max-failures", description = "Stop after this many failed seeds (default: ${DEFAULT-VALUE}).")
     private int maxFailureCount = 10;
 
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "KIND",
+            description = "Make these kinds half of each seed's faults: ${COMPLETION-CANDIDATES}.")
+    private Set<FaultKind> requiredKinds = Set.of();
+
+    @Option(
+            names = "--incidents",
+            split = ",",
+            paramLabel = "INCIDENT",
+            description = "Draw each seed's incident from these: ${COMPLETION-CANDIDATES}.")
+    private List<Incident> incidents = Incident.getDefaultIncidents();
+
     @Option(names = "--trace", description = "Also log what consumers receive.")
     private boolean tracesClients;
 
@@ -40,7 +58,8 @@ public final class SimulatorCommand implements Callable<Integer> {
             replaySeed();
             return 0;
         }
-        SortedMap<Long, AssertionError> failures = SeedBatch.runSeeds(firstSeed, seedCount, maxFailureCount);
+        SortedMap<Long, AssertionError> failures =
+                SeedBatch.runSeeds(firstSeed, seedCount, maxFailureCount, getSelection());
         failures.values().forEach(failure -> System.out.println(failure.getMessage()));
         System.out.println(
                 failures.isEmpty()
@@ -49,10 +68,14 @@ public final class SimulatorCommand implements Callable<Integer> {
         return failures.isEmpty() ? 0 : 1;
     }
 
+    private FaultSelection getSelection() {
+        return new FaultSelection(requiredKinds, incidents);
+    }
+
     private void replaySeed() {
         ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("io.tierlog"))
                 .setLevel(tracesClients ? Level.TRACE : Level.DEBUG);
-        SeedRun run = new SeedRun(firstSeed);
+        SeedRun run = new SeedRun(firstSeed, getSelection());
         Simulation simulation = run.getSimulation();
         simulation.addEventHook(() -> MDC.put("timeMs", Long.toString(simulation.getNowNanos() / 1_000_000)));
         run.executeRun();

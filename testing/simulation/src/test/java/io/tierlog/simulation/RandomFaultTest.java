@@ -11,7 +11,7 @@ class RandomFaultTest {
 
     @Test
     void keepsTheInvariantsUnderRandomFaults() {
-        assertThat(SeedBatch.runSeeds(0, SEED_COUNT, 3)).isEmpty();
+        assertThat(SeedBatch.runSeeds(0, SEED_COUNT, 3, FaultSelection.DEFAULT)).isEmpty();
     }
 
     @Test
@@ -22,7 +22,7 @@ class RandomFaultTest {
     }
 
     private static long computeTraceHash(long seed) {
-        SeedRun run = new SeedRun(seed);
+        SeedRun run = new SeedRun(seed, FaultSelection.DEFAULT);
         run.executeRun();
         return run.getSimulation().getTraceHash();
     }

@@ -7,8 +7,12 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.TopicConfig;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
+import io.tierlog.simulation.check.CommitHistory;
+import io.tierlog.simulation.check.RetentionCheck;
+import io.tierlog.simulation.check.SurvivalCheck;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import io.tierlog.storage.LocalLog;
@@ -16,11 +20,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +36,10 @@ public final class InvariantChecker {
     /** What has been observed of one partition. */
     private static final class Observation {
         private final PartitionHistory history;
-        /** The highest high watermark that any replica has had. */
-        private long committedOffset;
-
-        /** The metadata drops a gap below the log start offset, possibly before a response across it arrives. */
-        private final Set<OffsetRange> gaps = new LinkedHashSet<>();
-
+        private final CommitHistory commits = new CommitHistory();
         private long checkedOffset;
         private @Nullable Partition partition;
+        private @Nullable TopicConfig config;
 
         Observation(PartitionId partitionId) {
             this.history = new PartitionHistory(partitionId);
@@ -50,11 +48,14 @@ public final class InvariantChecker {
 
     private final SimulatedCluster cluster;
     private final SimulatedBucket bucket;
+    private final SurvivalCheck survivalCheck;
     private final Map<PartitionId, Observation> observations = new LinkedHashMap<>();
     private final Map<String, RemoteSegment> committedSegments = new HashMap<>();
+    private MetadataImage checkedImage = MetadataImage.EMPTY;
 
     public InvariantChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.survivalCheck = new SurvivalCheck(cluster);
         this.bucket = cluster.getSimulation().getObjectStore().getBucket();
         cluster.getSimulation().addEventHook(this::checkInvariants);
         bucket.addDeletionListener(this::checkDeletion);
@@ -62,15 +63,22 @@ public final class InvariantChecker {
 
     /** Returns the history of a partition, and checks the partition from now on. */
     public PartitionHistory getHistory(PartitionId partitionId) {
-        return observations.computeIfAbsent(partitionId, Observation::new).history;
+        return observations.computeIfAbsent(partitionId, this::createObservation).history;
+    }
+
+    private Observation createObservation(PartitionId partitionId) {
+        Observation observation = new Observation(partitionId);
+        survivalCheck.addPartition(partitionId, observation.commits);
+        return observation;
     }
 
     /** Checks that what a client was told about the offsets below {@code endOffset} is committed. */
     public void checkCommitted(PartitionId partitionId, long endOffset) {
         Observation observation = Objects.requireNonNull(observations.get(partitionId));
+        Partition partition = cluster.getImage().getPartition(partitionId);
         long committedOffset = Math.max(
-                observation.committedOffset,
-                cluster.getPartition(partitionId).remoteLog().endOffset());
+                observation.commits.getEndOffset(),
+                partition == null ? 0 : partition.remoteLog().endOffset());
         observation.history.checkCondition(
                 endOffset <= committedOffset,
                 "High watermark: a client saw endOffset=%d above committedOffset=%d",
@@ -80,23 +88,30 @@ public final class InvariantChecker {
 
     /** Returns the first offset at or after {@code offset} that {@code partition recover} has never skipped. */
     public long skipGaps(PartitionId partitionId, long offset) {
-        long nextOffset = offset;
-        for (OffsetRange gap : Objects.requireNonNull(observations.get(partitionId)).gaps) {
-            nextOffset = gap.containsOffset(nextOffset) ? gap.endOffset() : nextOffset;
-        }
-        return nextOffset;
+        return getCommits(partitionId).skipGaps(offset);
+    }
+
+    public CommitHistory getCommits(PartitionId partitionId) {
+        return Objects.requireNonNull(observations.get(partitionId)).commits;
+    }
+
+    public SurvivalCheck getSurvivalCheck() {
+        return survivalCheck;
     }
 
     /** Accepts the loss of the records above the remote end offset, after the destruction of every disk. */
     public void acceptTailLoss(PartitionId partitionId) {
-        Observation observation = Objects.requireNonNull(observations.get(partitionId));
-        observation.history.removeRecordsFrom(
-                cluster.getPartition(partitionId).remoteLog().endOffset());
+        long endOffset = cluster.getPartition(partitionId).remoteLog().endOffset();
+        getHistory(partitionId).removeRecordsFrom(endOffset);
+        survivalCheck.acceptLoss(partitionId, endOffset);
     }
 
     /** Starts again from a restored image, which may have an older log start offset and other copies of recent segments. */
     public void acceptRestore() {
-        observations.values().forEach(observation -> observation.partition = null);
+        for (Observation observation : observations.values()) {
+            observation.partition = null;
+            observation.history.resetEarliestOffset();
+        }
     }
 
     /** Returns the data objects and incomplete multipart uploads that the metadata does not refer to. */
@@ -133,6 +148,8 @@ public final class InvariantChecker {
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     private void checkInvariants() {
         MetadataImage image = cluster.getImage();
+        boolean isNewImage = image != checkedImage;
+        checkedImage = image;
         for (Observation observation : observations.values()) {
             Partition partition = image.getPartition(observation.history.getPartitionId());
             if (partition == null) {
@@ -140,7 +157,10 @@ public final class InvariantChecker {
             }
             checkReplicas(observation, partition);
             Partition previous = observation.partition;
-            if (partition != previous || observation.committedOffset != observation.checkedOffset) {
+            if (partition != previous) {
+                recordGaps(observation, partition.remoteLog());
+            }
+            if (partition != previous || observation.commits.getEndOffset() != observation.checkedOffset) {
                 checkDurability(observation, partition);
             }
             if (previous == null) {
@@ -158,11 +178,45 @@ public final class InvariantChecker {
                         observation.history.getPartitionId().index(),
                         partition.state());
             }
-            if (partition != previous) {
-                observation.gaps.addAll(partition.remoteLog().gaps());
-            }
             observation.partition = partition;
+            if (isNewImage) {
+                observation.config = getConfig(observation);
+            }
         }
+    }
+
+    private void recordGaps(Observation observation, RemoteLog remoteLog) {
+        for (OffsetRange gap : remoteLog.gaps()) {
+            if (!observation.commits.getGaps().contains(gap)) {
+                LOG.info("partition={} has gap={}", observation.history.getPartitionId(), gap);
+                survivalCheck.checkGap(observation.history.getPartitionId(), gap);
+                observation.commits.addGap(gap);
+                observation.history.addGap(gap);
+            }
+        }
+    }
+
+    private TopicConfig getConfig(Observation observation) {
+        UUID topicId = observation.history.getPartitionId().topicId();
+        return Objects.requireNonNull(cluster.getImage().getTopic(topicId)).config();
+    }
+
+    /** One entry may hold both a removal and a later change of the settings, so either configuration justifies it. */
+    private void checkRemoval(Observation observation, long previousOffset, long logStartOffset) {
+        long startOffset = Math.max(previousOffset, observation.history.getDeletableEndOffset());
+        long nowNanos = cluster.getSimulation().getNowNanos();
+        TopicConfig config = getConfig(observation);
+        observation.history.checkCondition(
+                logStartOffset >= previousOffset
+                        && Stream.of(config, Objects.requireNonNullElse(observation.config, config))
+                                .anyMatch(candidate -> RetentionCheck.isExpired(
+                                        observation.commits, startOffset, logStartOffset, candidate, nowNanos)),
+                "Retention: logStartOffset moved from %d to %d, with deletableEndOffset=%d, retentionMs=%d and retentionBytes=%d",
+                previousOffset,
+                logStartOffset,
+                observation.history.getDeletableEndOffset(),
+                config.retentionMs(),
+                config.retentionBytes());
     }
 
     private void checkReplicas(Observation observation, Partition partition) {
@@ -171,7 +225,7 @@ public final class InvariantChecker {
             int brokerId = broker.getBrokerId();
             LocalLog log = broker.findLog(observation.history.getPartitionId());
             if (log != null) {
-                observation.committedOffset = Math.max(observation.committedOffset, log.getHighWatermark());
+                observation.commits.observeLog(log, cluster.getSimulation().getNowNanos());
                 if (partition.state().replicas().contains(brokerId)
                         && log.getStartOffset() > partition.remoteLog().endOffset()) {
                     observation.history.checkCondition(
@@ -187,14 +241,14 @@ public final class InvariantChecker {
 
     private void checkDurability(Observation observation, Partition partition) {
         PartitionState state = partition.state();
-        observation.checkedOffset = observation.committedOffset;
-        if (observation.committedOffset <= partition.remoteLog().endOffset()) {
+        observation.checkedOffset = observation.commits.getEndOffset();
+        if (observation.commits.getEndOffset() <= partition.remoteLog().endOffset()) {
             return;
         }
         observation.history.checkCondition(
                 !state.fullyUploaded(),
                 "The partition is marked fully uploaded with committedOffset=%d",
-                observation.committedOffset);
+                observation.commits.getEndOffset());
         List<Integer> holders = new ArrayList<>(state.isr());
         state.eligibleReplicas().stream()
                 .filter(brokerId -> !state.restartedReplicas().contains(brokerId))
@@ -202,11 +256,11 @@ public final class InvariantChecker {
         for (int brokerId : holders) {
             LocalLog log = cluster.getBroker(brokerId).findLog(observation.history.getPartitionId());
             observation.history.checkCondition(
-                    log == null || log.getSyncedPosition().endOffset() >= observation.committedOffset,
+                    log == null || log.getSyncedPosition().endOffset() >= observation.commits.getEndOffset(),
                     "Durable acknowledgement: brokerId=%d has synced %s, below committedOffset=%d, in %s",
                     brokerId,
                     log == null ? null : log.getSyncedPosition(),
-                    observation.committedOffset,
+                    observation.commits.getEndOffset(),
                     state);
         }
     }
@@ -220,13 +274,7 @@ public final class InvariantChecker {
     private void checkRemoteChain(Observation observation, Partition previous, RemoteLog remoteLog, UUID clusterId) {
         PartitionHistory history = observation.history;
         RemoteLog previousLog = previous.remoteLog();
-        history.checkCondition(
-                remoteLog.logStartOffset() >= previousLog.logStartOffset()
-                        && remoteLog.logStartOffset() <= history.getDeletableEndOffset(),
-                "logStartOffset moved from %d to %d, with deletableEndOffset=%d",
-                previousLog.logStartOffset(),
-                remoteLog.logStartOffset(),
-                history.getDeletableEndOffset());
+        checkRemoval(observation, previousLog.logStartOffset(), remoteLog.logStartOffset());
         long expectedOffset = previousLog.endOffset();
         for (RemoteSegment segment : remoteLog.segments()) {
             String key = ObjectKeys.formatSegmentKey(clusterId, history.getPartitionId(), segment);
@@ -242,10 +290,10 @@ public final class InvariantChecker {
                     segment,
                     expectedOffset);
             history.checkCondition(
-                    segment.endOffset() <= observation.committedOffset,
+                    segment.endOffset() <= observation.commits.getEndOffset(),
                     "One remote chain: %s is above committedOffset=%d",
                     segment,
-                    observation.committedOffset);
+                    observation.commits.getEndOffset());
             history.checkCondition(
                     segment.uploaderEpoch() == previous.state().leaderEpoch(),
                     "Fencing: %s was committed in leaderEpoch=%d",

@@ -1,8 +1,11 @@
 package io.tierlog.simulation.client;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -14,13 +17,16 @@ public final class PartitionHistory {
     private final PartitionId partitionId;
     private final NavigableMap<Long, Long> recordIdsByOffset = new TreeMap<>();
     private final Map<Long, Long> offsetsByRecordId = new HashMap<>();
-    private final Map<Long, Long> lostRecordIdsByOffset = new HashMap<>();
+    private final NavigableMap<Long, Long> lostRecordIdsByOffset = new TreeMap<>();
+    private final List<OffsetRange> gaps = new ArrayList<>();
     private final NavigableMap<Integer, Long> consumedEndOffsetsByEpoch = new TreeMap<>();
     private long nextRecordId;
     private long nextProducerId;
     private long reportedEarliestOffset;
     private long reportedLatestOffset;
     private long deletableEndOffset;
+    private int discontinuityCount;
+    private boolean split;
 
     public PartitionHistory(PartitionId partitionId) {
         this.partitionId = partitionId;
@@ -42,6 +48,13 @@ public final class PartitionHistory {
 
     /** Records that an {@code acks=all} response or a fetch has shown {@code recordId} at {@code offset}. */
     public void observeRecord(long offset, long recordId) {
+        if (gaps.stream().anyMatch(gap -> gap.containsOffset(offset))) {
+            // Replicas that the recovery could not reach still serve and commit records there.
+            long knownRecordId = lostRecordIdsByOffset.computeIfAbsent(offset, _ -> recordId);
+            checkCondition(
+                    knownRecordId == recordId, "The lost offset=%d was reused for recordId=%d", offset, recordId);
+            return;
+        }
         Long knownRecordId = recordIdsByOffset.putIfAbsent(offset, recordId);
         Long knownOffset = offsetsByRecordId.putIfAbsent(recordId, offset);
         checkCondition(
@@ -87,6 +100,42 @@ public final class PartitionHistory {
         lostRecords.clear();
     }
 
+    /** Removes the records that {@code partition recover} has skipped. */
+    public void addGap(OffsetRange gap) {
+        gaps.add(gap);
+        removeRecordsFrom(gap.startOffset());
+        discontinuityCount++;
+    }
+
+    /** Returns the offsets from the start of {@code gap} to the last record that a client has seen inside it. */
+    public OffsetRange getObservedOffsets(OffsetRange gap) {
+        Long lastOffset = lostRecordIdsByOffset.lowerKey(gap.endOffset());
+        return new OffsetRange(
+                gap.startOffset(),
+                lastOffset == null ? gap.startOffset() : Math.max(gap.startOffset(), lastOffset + 1));
+    }
+
+    /** Sets whether replicas that a recovery could not reach may be accepting writes beside their successors. */
+    public void setSplit(boolean isSplit) {
+        split = isSplit;
+        discontinuityCount++;
+    }
+
+    /** Returns a number that changes with each event after which a leader may lack a producer's acknowledged batches. */
+    public int getDiscontinuityCount() {
+        return discontinuityCount;
+    }
+
+    /** Returns whether a leader may lack batches that were acknowledged since {@code earlierDiscontinuityCount}. */
+    public boolean hasDiscontinuitySince(int earlierDiscontinuityCount) {
+        return split || discontinuityCount != earlierDiscontinuityCount;
+    }
+
+    /** Forgets the earliest offsets that clients have been told, since a restore may lower them. */
+    public void resetEarliestOffset() {
+        reportedEarliestOffset = 0;
+    }
+
     /** Returns the highest earliest offset that a client has been told. */
     public long getReportedEarliestOffset() {
         return reportedEarliestOffset;
@@ -109,7 +158,7 @@ public final class PartitionHistory {
         reportedLatestOffset = Math.max(reportedLatestOffset, offset);
     }
 
-    /** Allows the deletion of the records below {@code endOffset}, because of DeleteRecords or a retention limit. */
+    /** Allows the deletion of the records below {@code endOffset}, whatever the retention limits. */
     public void allowDeletionBelow(long endOffset) {
         deletableEndOffset = Math.max(deletableEndOffset, endOffset);
     }

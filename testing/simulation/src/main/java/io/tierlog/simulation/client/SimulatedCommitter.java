@@ -3,6 +3,7 @@ package io.tierlog.simulation.client;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.check.SurvivalCheck;
 import io.tierlog.simulation.cluster.ClientConnection;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class SimulatedCommitter {
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
+    private final SurvivalCheck survivalCheck;
     private final PartitionId offsetsPartition;
     private final String topicName;
     private final String groupId;
@@ -29,11 +31,21 @@ public final class SimulatedCommitter {
 
     private long sentOffset = -1;
     private long acknowledgedOffset = -1;
+    /** The partition's {@link SurvivalCheck#getLossCount} when {@code acknowledgedOffset} was sent. */
+    private int acknowledgedLossCount;
+
+    private int metadataLength = 200;
+    private int maxIntervalMs = 150;
     private long verifiedCount;
     private boolean running;
 
     public SimulatedCommitter(
-            SimulatedCluster cluster, PartitionId offsetsPartition, String topicName, String groupId) {
+            SimulatedCluster cluster,
+            InvariantChecker checker,
+            PartitionId offsetsPartition,
+            String topicName,
+            String groupId) {
+        this.survivalCheck = checker.getSurvivalCheck();
         this.cluster = cluster;
         this.simulation = cluster.getSimulation();
         this.offsetsPartition = offsetsPartition;
@@ -46,6 +58,18 @@ public final class SimulatedCommitter {
         scheduleRequest();
     }
 
+    /** Sets the size of each commit's metadata, and the longest time between two requests. */
+    public void setLoad(int newMetadataLength, int newMaxIntervalMs) {
+        metadataLength = newMetadataLength;
+        maxIntervalMs = newMaxIntervalMs;
+    }
+
+    /** Runs until a commit that is sent after this call is acknowledged. */
+    public void awaitCommit() {
+        long previousOffset = sentOffset;
+        simulation.runUntil(() -> acknowledgedOffset > previousOffset);
+    }
+
     /** Runs until one more read has been checked, and stops. */
     public void verifyAndStop() {
         long previousCount = verifiedCount;
@@ -54,7 +78,7 @@ public final class SimulatedCommitter {
     }
 
     private void scheduleRequest() {
-        simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(1, 150)), () -> {
+        simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(1, maxIntervalMs)), () -> {
             if (running) {
                 ClientConnection connection = cluster.connectToLeader(offsetsPartition);
                 GroupCoordinator coordinator =
@@ -70,6 +94,7 @@ public final class SimulatedCommitter {
     private CompletableFuture<?> commitOffset(ClientConnection connection, GroupCoordinator coordinator) {
         long offset = ++sentOffset;
         unansweredOffsets.add(offset);
+        int lossCount = survivalCheck.getLossCount(offsetsPartition);
         OffsetCommitRequestData request = new OffsetCommitRequestData()
                 .setGroupId(groupId)
                 .setGenerationIdOrMemberEpoch(-1)
@@ -77,13 +102,14 @@ public final class SimulatedCommitter {
                         .setName(topicName)
                         .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
                                 .setCommittedOffset(offset)
-                                .setCommittedMetadata("m".repeat(200))))));
+                                .setCommittedMetadata("m".repeat(metadataLength))))));
         return connection
                 .callBroker(service -> coordinator.commitOffsets(request), TIMEOUT)
                 .thenAccept(response -> {
                     if (response.topics().getFirst().partitions().getFirst().errorCode() == Errors.NONE.code()) {
                         unansweredOffsets.remove(offset);
                         acknowledgedOffset = offset;
+                        acknowledgedLossCount = lossCount;
                     }
                 });
     }
@@ -104,7 +130,10 @@ public final class SimulatedCommitter {
             return;
         }
         long offset = response.topics().getFirst().partitions().getFirst().committedOffset();
-        if (offset != acknowledgedOffset && !unansweredOffsets.contains(offset)) {
+        boolean mayBeLost = acknowledgedLossCount != survivalCheck.getLossCount(offsetsPartition);
+        if (offset != acknowledgedOffset
+                && !unansweredOffsets.contains(offset)
+                && !(mayBeLost && offset < acknowledgedOffset)) {
             throw new AssertionError("groupId=%s has committedOffset=%d, but acknowledgedOffset=%d"
                     .formatted(groupId, offset, acknowledgedOffset));
         }

@@ -240,7 +240,10 @@ public final class SimulatedConsumer {
                 MemoryRecords.readableRecords(read.records().nioBuffer()).batches()) {
             batch.ensureValid();
             batchCount++;
-            position = checker.skipGaps(read.partitionId(), position);
+            // A replica that has not learned of a gap may still serve the committed records inside it.
+            if (batch.baseOffset() > position) {
+                position = checker.skipGaps(read.partitionId(), position);
+            }
             history.checkCondition(
                     batch.baseOffset() <= position && position <= batch.lastOffset(),
                     "Expected offset=%d, but got a batch of [%d, %d]",

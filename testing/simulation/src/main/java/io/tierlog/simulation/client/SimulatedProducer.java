@@ -10,7 +10,9 @@ import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +22,21 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedProducer {
     private static final int MAX_IN_FLIGHT = 5;
     private static final int REQUEST_TIMEOUT_MS = 1_500;
+    private static final Set<Errors> LOST_STATE_ERRORS =
+            Set.of(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, Errors.UNKNOWN_PRODUCER_ID);
 
     private record Batch(byte[] bytes, long firstRecordId, int recordCount) {}
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final PartitionHistory history;
-    private final long producerId;
     private final ArrayDeque<Batch> pendingBatches = new ArrayDeque<>();
     private @Nullable ClientConnection connection;
     private @Nullable Timer timer;
+    private long producerId;
+    /** The history's {@link PartitionHistory#getDiscontinuityCount} when {@code producerId} was allocated. */
+    private int discontinuityCount;
+
     private int nextSequence;
     private long acknowledgedBatchCount;
     private boolean running;
@@ -39,6 +46,7 @@ public final class SimulatedProducer {
         this.simulation = cluster.getSimulation();
         this.history = history;
         this.producerId = idempotent ? history.allocateProducerId() : -1;
+        this.discontinuityCount = history.getDiscontinuityCount();
     }
 
     /** Sends bursts of batches at random times, {@code meanInterval} apart, until {@link #stopProducing}. */
@@ -163,6 +171,15 @@ public final class SimulatedProducer {
     }
 
     private void handleFailure(Batch batch, RequestException failure) {
+        if (LOST_STATE_ERRORS.contains(failure.getError()) && history.hasDiscontinuitySince(discontinuityCount)) {
+            // A stock producer fails the pending batches, and continues with a new id or epoch.
+            pendingBatches.clear();
+            producerId = history.allocateProducerId();
+            discontinuityCount = history.getDiscontinuityCount();
+            nextSequence = 0;
+            retryLater();
+            return;
+        }
         boolean retriable = failure.getError().exception() instanceof RetriableException;
         history.checkCondition(
                 retriable || !batch.equals(pendingBatches.peekFirst()),

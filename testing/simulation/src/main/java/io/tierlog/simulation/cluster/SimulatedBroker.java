@@ -51,6 +51,10 @@ public final class SimulatedBroker {
         return node;
     }
 
+    public Endpoint getReplicationAddress() {
+        return new Endpoint(node.getName(), 9142);
+    }
+
     public String getRack() {
         return "rack-" + brokerId % 3;
     }
@@ -77,7 +81,7 @@ public final class SimulatedBroker {
         shardCount = shardCount == 0 || simulation.getRandom().nextInt(4) == 0
                 ? 1 + simulation.getRandom().nextInt(2)
                 : shardCount;
-        Endpoint replicationAddress = new Endpoint(node.getName(), 9142);
+        Endpoint replicationAddress = getReplicationAddress();
         BrokerConfig config = new BrokerConfig(
                 brokerId,
                 controllers,

@@ -1,14 +1,14 @@
-package io.tierlog.simulation;
+package io.tierlog.simulation.fault;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -21,16 +21,33 @@ final class DiskFaults {
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
-    private final List<PartitionId> partitions;
+    private final Workload workload;
     private final Map<Integer, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
     private @Nullable SimulatedBroker faultyBroker;
     /** Damage may stay unnoticed until the segment is uploaded. */
     private final Map<PartitionId, Long> damagedEndOffsets = new HashMap<>();
 
-    DiskFaults(SimulatedCluster cluster, List<PartitionId> partitions) {
+    private boolean unnoticedFault;
+    private boolean stopped;
+
+    DiskFaults(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
-        this.partitions = partitions;
+        this.workload = workload;
+    }
+
+    /** Makes the methods that destroy data do nothing from now on. */
+    void stopDestruction() {
+        stopped = true;
+    }
+
+    /** Returns whether a disk has been rolled back or damaged since {@link #forgetFaults}. */
+    boolean hasUnnoticedFault() {
+        return unnoticedFault;
+    }
+
+    void forgetFaults() {
+        unnoticedFault = false;
     }
 
     void eraseDisk(SimulatedBroker broker) {
@@ -49,6 +66,7 @@ final class DiskFaults {
             broker.getNode().losePower();
             broker.getNode().getDisk().restoreSnapshot(snapshot);
             snapshots.remove(broker.getBrokerId());
+            unnoticedFault = true;
         }
     }
 
@@ -73,7 +91,7 @@ final class DiskFaults {
         if (broker.findReadyBroker() == null || !claimFault(broker)) {
             return;
         }
-        for (PartitionId partitionId : partitions) {
+        for (PartitionId partitionId : workload.getAllPartitions()) {
             LocalLog log = broker.findLog(partitionId);
             damagedEndOffsets.merge(partitionId, log == null ? 0 : log.getEndOffset(), Math::max);
         }
@@ -91,6 +109,7 @@ final class DiskFaults {
         long sizeBytes = disk.getFileSize(path);
         // A later copy of the disk would bring the damage back as a second fault.
         snapshots.computeIfAbsent(broker.getBrokerId(), brokerId -> disk.takeSnapshot());
+        unnoticedFault = true;
         LOG.info("Damaging {} on brokerId={}", path, broker.getBrokerId());
         if (random.nextBoolean()) {
             disk.corruptFile(path, random.nextLong(sizeBytes));
@@ -100,7 +119,10 @@ final class DiskFaults {
     }
 
     private boolean claimFault(SimulatedBroker broker) {
-        boolean damageUploaded = partitions.stream()
+        if (stopped) {
+            return false;
+        }
+        boolean damageUploaded = workload.getAllPartitions().stream()
                 .allMatch(id ->
                         cluster.getPartition(id).remoteLog().endOffset() >= damagedEndOffsets.getOrDefault(id, 0L));
         if (faultyBroker != null && !faultyBroker.equals(broker) && !(damageUploaded && cluster.isHealthy())) {

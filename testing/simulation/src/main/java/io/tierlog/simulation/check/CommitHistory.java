@@ -1,0 +1,102 @@
+package io.tierlog.simulation.check;
+
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What the replicas of one partition have committed and when, read from their high watermarks after every event. */
+public final class CommitHistory {
+    private final NavigableMap<Long, Integer> epochsByStartOffset = new TreeMap<>();
+    private final NavigableMap<Long, Long> commitNanosByEndOffset = new TreeMap<>();
+    private final NavigableMap<Long, Long> segmentBytesByStartOffset = new TreeMap<>();
+    /** The metadata drops a gap below the log start offset, possibly before a response across it arrives. */
+    private final List<OffsetRange> gaps = new ArrayList<>();
+
+    private long endOffset;
+
+    /** Returns the highest high watermark that any replica has had. */
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Records the offsets by which the high watermark of {@code log} exceeds {@link #getEndOffset}. */
+    public void observeLog(LocalLog log, long nowNanos) {
+        long highWatermark = log.getHighWatermark();
+        if (highWatermark <= endOffset) {
+            return;
+        }
+        for (EpochStart epochMarker : log.getEpochs()) {
+            if (epochMarker.startOffset() < highWatermark) {
+                epochsByStartOffset.put(Math.max(epochMarker.startOffset(), endOffset), epochMarker.epoch());
+            }
+        }
+        for (LocalSegment segment : log.getSegments().reversed()) {
+            if (segment.getEndOffset() <= endOffset) {
+                break;
+            }
+            if (segment.getStartOffset() < highWatermark) {
+                segmentBytesByStartOffset.put(segment.getStartOffset(), segment.getSizeBytes());
+            }
+        }
+        commitNanosByEndOffset.put(highWatermark, nowNanos);
+        endOffset = highWatermark;
+    }
+
+    /** Records offsets that {@code partition recover} has skipped. */
+    public void addGap(OffsetRange gap) {
+        gaps.add(gap);
+    }
+
+    /** Returns every gap that the metadata has ever had, oldest first. */
+    public List<OffsetRange> getGaps() {
+        return Collections.unmodifiableList(gaps);
+    }
+
+    public boolean isInGap(long offset) {
+        return skipGaps(offset) != offset;
+    }
+
+    /** Returns the first offset at or after {@code offset} that is in no gap. */
+    public long skipGaps(long offset) {
+        long nextOffset = offset;
+        for (OffsetRange gap : gaps) {
+            nextOffset = gap.containsOffset(nextOffset) ? gap.endOffset() : nextOffset;
+        }
+        return nextOffset;
+    }
+
+    /** Returns the last offset at or before {@code offset} that is in no gap, or -1. */
+    long skipGapsBackward(long offset) {
+        long previousOffset = offset;
+        for (OffsetRange gap : gaps.reversed()) {
+            previousOffset = gap.containsOffset(previousOffset) ? gap.startOffset() - 1 : previousOffset;
+        }
+        return previousOffset;
+    }
+
+    /** Returns whether the record that {@code epoch} wrote at {@code offset} is the committed one. */
+    boolean isCommitted(long offset, int epoch) {
+        Map.Entry<Long, Integer> entry = epochsByStartOffset.floorEntry(offset);
+        return offset < endOffset && entry != null && entry.getValue() == epoch;
+    }
+
+    /** Returns when the record at {@code offset} was committed, or {@link Long#MAX_VALUE} if it is not. */
+    long getCommitNanos(long offset) {
+        Map.Entry<Long, Long> entry = commitNanosByEndOffset.higherEntry(offset);
+        return entry == null ? Long.MAX_VALUE : entry.getValue();
+    }
+
+    /** Returns an upper bound on the committed bytes of the segments that start at or after {@code offset}. */
+    long computeBytesFrom(long offset) {
+        return segmentBytesByStartOffset.tailMap(offset).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+}

@@ -1,0 +1,204 @@
+package io.tierlog.simulation.check;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.Partition;
+import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulation.check.StoredRecords.StoredRecord;
+import io.tierlog.simulation.cluster.SimulatedBroker;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import io.tierlog.storage.LocalLog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Invariant 9: a gap may skip only records of which no disk and no object holds a copy. If the operator has confirmed a
+ * recovery without some replicas, the gap may skip their records too, which must then stay on a disk.
+ */
+public final class SurvivalCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(SurvivalCheck.class);
+
+    private final SimulatedCluster cluster;
+    private final Map<PartitionId, CommitHistory> commitHistories = new LinkedHashMap<>();
+    /** The first committed offset without a copy, of the partitions whose loss no gap has reported yet. */
+    private final Map<PartitionId, Long> firstLostOffsets = new HashMap<>();
+
+    private final Map<PartitionId, Integer> lossCounts = new HashMap<>();
+    /** The disks that are intact but not attached, by broker id. */
+    private final Map<Integer, SimulatedDisk.Snapshot> detachedDisks = new LinkedHashMap<>();
+    /** The partitions whose recovery the operator has confirmed without some replicas. */
+    private final Set<PartitionId> confirmedPartitions = new HashSet<>();
+    /** The offsets inside gaps whose records had a copy when the gap was recorded. */
+    private final Map<PartitionId, List<OffsetRange>> skippedCopies = new LinkedHashMap<>();
+
+    public SurvivalCheck(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public void addPartition(PartitionId partitionId, CommitHistory commits) {
+        commitHistories.put(partitionId, commits);
+    }
+
+    /** Counts {@code disk} as a surviving copy until {@link #takeDetachedDisk}. */
+    public void addDetachedDisk(int brokerId, SimulatedDisk.Snapshot disk) {
+        detachedDisks.put(brokerId, disk);
+    }
+
+    public SimulatedDisk.Snapshot takeDetachedDisk(int brokerId) {
+        return Objects.requireNonNull(detachedDisks.remove(brokerId));
+    }
+
+    /** Checks that the copies that survived so far still exist, runs {@code destruction}, and records what survives it. */
+    public void destroyDisks(Runnable destruction) {
+        findFirstLostOffsets().forEach((partitionId, offset) -> {
+            if (offset < getSurvivingEndOffset(partitionId)) {
+                throw new AssertionError(
+                        "A surviving copy was given up: no disk or object has the committed offset=%d any more (partition=%s)"
+                                .formatted(offset, partitionId));
+            }
+        });
+        destruction.run();
+        findFirstLostOffsets().forEach(this::acceptLoss);
+    }
+
+    /** Accepts that the next gap of the partition skips the records from {@code offset} on. */
+    public void acceptLoss(PartitionId partitionId, long offset) {
+        LOG.info("The records of partition={} from offset={} on have no copy", partitionId, offset);
+        firstLostOffsets.put(partitionId, offset);
+        lossCounts.merge(partitionId, 1, Integer::sum);
+    }
+
+    /** Accepts that the next gap of the partition skips records of replicas that the controller cannot reach. */
+    public void acceptUnreachableCopies(PartitionId partitionId) {
+        confirmedPartitions.add(partitionId);
+    }
+
+    /** Returns a number that increases whenever committed records of the partition may have become unreadable. */
+    public int getLossCount(PartitionId partitionId) {
+        return lossCounts.getOrDefault(partitionId, 0);
+    }
+
+    /** Checks a gap that the metadata has just recorded. */
+    public void checkGap(PartitionId partitionId, OffsetRange gap) {
+        CommitHistory commits = getCommits(partitionId);
+        long survivingEndOffset = getSurvivingEndOffset(partitionId);
+        boolean confirmed = confirmedPartitions.remove(partitionId);
+        if (gap.endOffset() < commits.getEndOffset() || (gap.startOffset() < survivingEndOffset && !confirmed)) {
+            throw new AssertionError(
+                    "A surviving copy was given up: gap=%s, but the records below offset=%d have a copy and committedOffset=%d (partition=%s)"
+                            .formatted(gap, survivingEndOffset, commits.getEndOffset(), partitionId));
+        }
+        addSkippedCopies(partitionId, new OffsetRange(gap.startOffset(), survivingEndOffset));
+        firstLostOffsets.remove(partitionId);
+        lossCounts.merge(partitionId, 1, Integer::sum);
+    }
+
+    /** Records offsets inside a gap whose records must stay on a disk. */
+    public void addSkippedCopies(PartitionId partitionId, OffsetRange offsets) {
+        if (offsets.startOffset() < offsets.endOffset()) {
+            skippedCopies.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(offsets);
+        }
+    }
+
+    /** Checks, after every disk has returned, that each loss is reported and that no skipped copy has been deleted. */
+    public void checkRecovery() {
+        if (!firstLostOffsets.isEmpty()) {
+            throw new AssertionError("No gap reports the loss of the records from " + firstLostOffsets);
+        }
+        skippedCopies.forEach((partitionId, ranges) -> {
+            Set<Long> storedOffsets = cluster.getBrokers().stream()
+                    .map(broker -> broker.getNode().getDisk())
+                    .flatMap(disk -> Stream.concat(
+                            StoredRecords.readFiles(disk, partitionId).stream(),
+                            StoredRecords.readLogs(disk.takeSnapshot()).stream()))
+                    .filter(stored -> stored.partitionId().equals(partitionId))
+                    .map(StoredRecord::offset)
+                    .collect(Collectors.toSet());
+            long logStartOffset = cluster.getPartition(partitionId).remoteLog().logStartOffset();
+            for (OffsetRange range : ranges) {
+                for (long offset = Math.max(range.startOffset(), logStartOffset);
+                        offset < range.endOffset();
+                        offset++) {
+                    if (!storedOffsets.contains(offset)) {
+                        throw new AssertionError(
+                                "A surviving copy was given up: no disk has offset=%d of the skipped records %s any more (partition=%s)"
+                                        .formatted(offset, range, partitionId));
+                    }
+                }
+            }
+        });
+        skippedCopies.clear();
+        confirmedPartitions.clear();
+    }
+
+    private CommitHistory getCommits(PartitionId partitionId) {
+        return Objects.requireNonNull(commitHistories.get(partitionId));
+    }
+
+    private long getSurvivingEndOffset(PartitionId partitionId) {
+        return firstLostOffsets.getOrDefault(
+                partitionId, getCommits(partitionId).getEndOffset());
+    }
+
+    private Map<PartitionId, Long> findFirstLostOffsets() {
+        List<StoredRecord> copies = new ArrayList<>();
+        cluster.getBrokers().forEach(broker -> addCopies(broker.getBrokerId(), readSyncedRecords(broker), copies));
+        detachedDisks.forEach((brokerId, disk) -> addCopies(brokerId, StoredRecords.readLogs(disk), copies));
+        Map<PartitionId, Long> lostOffsets = new LinkedHashMap<>();
+        commitHistories.forEach((partitionId, commits) -> {
+            Partition partition = cluster.getImage().getPartition(partitionId);
+            if (partition == null) {
+                return;
+            }
+            Set<Long> storedOffsets = Stream.concat(
+                            copies.stream(), StoredRecords.readObjects(cluster, partitionId).stream())
+                    .filter(stored -> stored.partitionId().equals(partitionId)
+                            && commits.isCommitted(stored.offset(), stored.epoch()))
+                    .map(StoredRecord::offset)
+                    .collect(Collectors.toSet());
+            long offset = partition.remoteLog().endOffset();
+            while (storedOffsets.contains(offset)) {
+                offset++;
+            }
+            if (offset < commits.getEndOffset()) {
+                lostOffsets.put(partitionId, offset);
+            }
+        });
+        return lostOffsets;
+    }
+
+    /** Omits a replica that a reassignment has removed: its deletion was committed while the other copies existed. */
+    private void addCopies(int brokerId, Collection<StoredRecord> records, List<StoredRecord> copies) {
+        for (StoredRecord stored : records) {
+            Partition partition = cluster.getImage().getPartition(stored.partitionId());
+            if (partition == null || partition.state().replicas().contains(brokerId)) {
+                copies.add(stored);
+            }
+        }
+    }
+
+    /** Omits the writes that a later power loss may drop. */
+    private static List<StoredRecord> readSyncedRecords(SimulatedBroker broker) {
+        if (!broker.getNode().isRunning()) {
+            broker.getNode().losePower();
+        }
+        return StoredRecords.readLogs(broker.getNode().getDisk().takeSnapshot()).stream()
+                .filter(stored -> {
+                    LocalLog log = broker.findLog(stored.partitionId());
+                    return log == null
+                            || stored.offset() < log.getSyncedPosition().endOffset();
+                })
+                .toList();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.simulation.check;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,184 @@
+package io.tierlog.simulation.client;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.Topic;
+import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** The clients of one seed: producers, consumers and offset probes on every partition of one topic, and committers. */
+public final class Workload {
+    public static final String TOPIC_NAME = "events";
+
+    private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final InvariantChecker checker;
+    private final List<PartitionId> partitions = new ArrayList<>();
+    private final List<SimulatedProducer> producers = new ArrayList<>();
+    private final List<OffsetProber> probers = new ArrayList<>();
+    private final List<SimulatedConsumer> liveConsumers = new ArrayList<>();
+    private final List<SimulatedConsumer> replayConsumers = new ArrayList<>();
+    private final List<SimulatedCommitter> committers = new ArrayList<>();
+    private List<PartitionId> offsetsPartitions = List.of();
+    private Duration produceInterval = Duration.ZERO;
+    private boolean discovering;
+    private boolean reading;
+
+    public Workload(SimulatedCluster cluster, InvariantChecker checker) {
+        this.cluster = cluster;
+        this.simulation = cluster.getSimulation();
+        this.checker = checker;
+    }
+
+    /** Returns the partitions of the topic that clients have discovered. */
+    public List<PartitionId> getPartitions() {
+        return Collections.unmodifiableList(partitions);
+    }
+
+    /** Returns {@link #getPartitions} and the partition of the offsets topic, if the seed commits offsets. */
+    public List<PartitionId> getAllPartitions() {
+        return Stream.concat(partitions.stream(), offsetsPartitions.stream()).toList();
+    }
+
+    /** Returns {@link #getAllPartitions} without those that a restored image does not have yet. */
+    public List<PartitionId> getExistingPartitions() {
+        return getAllPartitions().stream()
+                .filter(partitionId -> cluster.getImage().getPartition(partitionId) != null)
+                .toList();
+    }
+
+    public UUID getTopicId() {
+        return partitions.getFirst().topicId();
+    }
+
+    public List<SimulatedProducer> getProducers() {
+        return Collections.unmodifiableList(producers);
+    }
+
+    public List<SimulatedCommitter> getCommitters() {
+        return Collections.unmodifiableList(committers);
+    }
+
+    /** Creates the topics, and starts the clients. */
+    public void startClients(int partitionCount, Map<String, String> settings, boolean commitsOffsets) {
+        List<PartitionId> created = cluster.createTopic(TOPIC_NAME, partitionCount, settings);
+        if (commitsOffsets) {
+            offsetsPartitions =
+                    cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1, Map.of("segment.ms", "700", "retention.ms", "-1"));
+            checker.getHistory(offsetsPartitions.getFirst()).allowDeletionBelow(Long.MAX_VALUE);
+            for (String groupId : List.of("billing", "dispatch")) {
+                committers.add(
+                        new SimulatedCommitter(cluster, checker, offsetsPartitions.getFirst(), TOPIC_NAME, groupId));
+            }
+            committers.forEach(SimulatedCommitter::startCommitting);
+        }
+        produceInterval = Duration.ofMillis((long) cluster.chooseElement(List.of(40, 150, 600)) * partitionCount);
+        reading = true;
+        addPartitions(created);
+        discovering = true;
+        scheduleDiscovery();
+    }
+
+    public void seekReplayConsumers() {
+        replayConsumers.forEach(SimulatedConsumer::seekRandomly);
+    }
+
+    /** Stops the consumers and the offset probes, and runs until their last requests have ended. */
+    public void stopReaders() {
+        reading = false;
+        Stream.concat(liveConsumers.stream(), replayConsumers.stream()).forEach(SimulatedConsumer::stopConsuming);
+        probers.forEach(OffsetProber::stopProbing);
+        simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    /** Starts the stopped consumers at their former positions, and the offset probes. */
+    public void resumeReaders() {
+        reading = true;
+        Stream.concat(liveConsumers.stream(), replayConsumers.stream()).forEach(SimulatedConsumer::startConsuming);
+        probers.forEach(OffsetProber::startProbing);
+    }
+
+    /** Runs until the cluster is healthy and every client has finished its work. No fault may be active. */
+    public void finishClients() {
+        discoverPartitions();
+        discovering = false;
+        producers.forEach(SimulatedProducer::stopProducing);
+        replayConsumers.forEach(SimulatedConsumer::stopConsuming);
+        simulation.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isIdle));
+        cluster.waitUntilHealthy();
+        simulation.runUntil(() -> liveConsumers.stream().allMatch(SimulatedConsumer::hasReadEverything));
+        liveConsumers.forEach(SimulatedConsumer::stopConsuming);
+        committers.forEach(SimulatedCommitter::verifyAndStop);
+        probers.forEach(OffsetProber::stopProbing);
+    }
+
+    /** Writes once more, reads the whole history, and uploads everything. */
+    public void checkHistory() {
+        for (PartitionId partitionId : partitions) {
+            produceBatches(partitionId, 1);
+            if (simulation.getRandom().nextBoolean()) {
+                cluster.flushPartition(partitionId, false);
+            }
+        }
+        readEverything();
+        partitions.forEach(partitionId -> new OffsetProber(cluster, checker, partitionId).checkTimestamps());
+        partitions.forEach(partitionId -> cluster.flushPartition(partitionId, false));
+    }
+
+    /** Runs until a new producer's batches are acknowledged. */
+    public void produceBatches(PartitionId partitionId, int batchCount) {
+        new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(batchCount);
+    }
+
+    /** Runs until a new consumer has read every record that any client knows of. */
+    public void readEverything() {
+        SimulatedConsumer consumer = new SimulatedConsumer(cluster, checker, "audit", partitions);
+        consumer.startConsuming();
+        simulation.runUntil(consumer::hasReadEverything);
+        consumer.stopConsuming();
+    }
+
+    private void scheduleDiscovery() {
+        simulation.schedule(DISCOVERY_INTERVAL, () -> {
+            if (discovering) {
+                discoverPartitions();
+                scheduleDiscovery();
+            }
+        });
+    }
+
+    private void discoverPartitions() {
+        Topic topic = cluster.getImage().getTopic(getTopicId());
+        while (topic != null && partitions.size() < topic.partitions().size()) {
+            addPartitions(List.of(new PartitionId(getTopicId(), partitions.size())));
+        }
+    }
+
+    private void addPartitions(List<PartitionId> added) {
+        partitions.addAll(added);
+        for (PartitionId partitionId : added) {
+            for (boolean idempotent : List.of(true, simulation.getRandom().nextBoolean())) {
+                producers.add(new SimulatedProducer(cluster, checker.getHistory(partitionId), idempotent));
+                producers.getLast().startProducing(produceInterval);
+            }
+            probers.add(new OffsetProber(cluster, checker, partitionId));
+            if (reading) {
+                probers.getLast().startProbing();
+            }
+        }
+        liveConsumers.add(new SimulatedConsumer(cluster, checker, "live", added));
+        replayConsumers.add(new SimulatedConsumer(cluster, checker, "replay", added));
+        if (reading) {
+            liveConsumers.getLast().startConsuming();
+            replayConsumers.getLast().startConsuming();
+        }
+    }
+}

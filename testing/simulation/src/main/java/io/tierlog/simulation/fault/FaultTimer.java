@@ -1,0 +1,38 @@
+package io.tierlog.simulation.fault;
+
+import io.tierlog.simulatedio.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Ends each fault after a random time, or all of them at once. */
+final class FaultTimer {
+    private final Simulation simulation;
+    private final int maxDurationMs;
+    private final List<Runnable> pendingRepairs = new ArrayList<>();
+
+    FaultTimer(Simulation simulation, int maxDurationMs) {
+        this.simulation = simulation;
+        this.maxDurationMs = maxDurationMs;
+    }
+
+    void applyTemporarily(Runnable fault, Runnable repair) {
+        fault.run();
+        runLater(repair);
+    }
+
+    void runLater(Runnable repair) {
+        pendingRepairs.add(repair);
+        simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(maxDurationMs)), () -> {
+            if (pendingRepairs.remove(repair)) {
+                repair.run();
+            }
+        });
+    }
+
+    void repairAll() {
+        while (!pendingRepairs.isEmpty()) {
+            pendingRepairs.removeFirst().run();
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.tierlog.simulation.fault;
+
+import java.util.List;
+
+/** A long or severe failure with its own recovery, during which the {@link FaultKind}s go on. A seed has at most one. */
+public enum Incident {
+    NONE,
+    /** Several disks are erased at once. */
+    LOST_DISKS,
+    /** Several brokers start with empty directories, and later with their intact disks. */
+    UNMOUNTED_DISKS,
+    /** Several brokers return with old copies of their disks, or with empty ones. */
+    OLD_DISKS,
+    /** The operator recovers the partitions without some intact disks, which return afterwards. */
+    LATE_DISKS,
+    /** Every controller and some broker disks are lost, often just after replicas have moved. */
+    RESTORE,
+    /** The operator recovers a partition whose replicas are cut off from the controllers and still accept writes. */
+    ISOLATED_REPLICAS,
+    /** The store is down while acks=all writes, acks=1 writes and offset commits exceed the brokers' small disks. */
+    FULL_DISKS,
+    /** One link, or every link to one replication port, stays down, and each partition must accept writes meanwhile. */
+    LOST_LINK;
+
+    /** Returns the incidents that a seed draws without {@code --incident}. */
+    public static List<Incident> getDefaultIncidents() {
+        return List.of(NONE);
+    }
+}

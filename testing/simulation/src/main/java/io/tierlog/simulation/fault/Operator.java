@@ -1,0 +1,61 @@
+package io.tierlog.simulation.fault;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.SimulatedNode;
+import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.client.InvariantChecker;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The steps of {@code docs/disasters.md}. */
+public final class Operator {
+    private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final InvariantChecker checker;
+
+    public Operator(SimulatedCluster cluster, InvariantChecker checker) {
+        this.cluster = cluster;
+        this.simulation = cluster.getSimulation();
+        this.checker = checker;
+    }
+
+    /** Sends {@code partition recover} once; {@code withoutUnreachableReplicas} is the further confirmation. */
+    public CompletableFuture<?> sendRecovery(PartitionId partitionId, boolean withoutUnreachableReplicas) {
+        LOG.info("Recovering partition={} withoutUnreachableReplicas={}", partitionId, withoutUnreachableReplicas);
+        if (withoutUnreachableReplicas) {
+            checker.getSurvivalCheck().acceptUnreachableCopies(partitionId);
+        }
+        return cluster.sendToController(new ControllerRequest.RecoverPartition(partitionId))
+                .whenComplete((result, failure) ->
+                        LOG.info("The recovery gave {}", failure == null ? result : failure.toString()));
+    }
+
+    /** Cuts the power of every node, destroys the controllers' disks and runs {@code restore}. It starts no node. */
+    public void restoreControllers() {
+        LOG.info("Restoring the controllers");
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        cluster.getControllers().restoreFromBucket();
+        checker.acceptRestore();
+    }
+
+    /** Runs {@code command} about once a second until {@code isDone} holds. */
+    public void repeatUntil(String goal, BooleanSupplier isDone, Supplier<CompletableFuture<?>> command) {
+        long deadlineNanos = simulation.getNowNanos() + Duration.ofMinutes(2).toNanos();
+        while (!isDone.getAsBoolean()) {
+            if (simulation.getNowNanos() > deadlineNanos) {
+                throw new AssertionError("The operator's commands did not achieve " + goal);
+            }
+            CompletableFuture<?> result = command.get();
+            simulation.runUntil(result::isDone);
+            simulation.tryRunUntil(isDone, Duration.ofSeconds(1));
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.simulation.fault;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,91 @@
+package io.tierlog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.check.SurvivalCheck;
+import io.tierlog.simulation.client.InvariantChecker;
+import io.tierlog.simulation.client.SimulatedProducer;
+import io.tierlog.simulation.cluster.SimulatedBroker;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Shows that the simulator's checks of invariants 6 and 9 can fail. */
+class PlantedFaultTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final Simulation simulation = cluster.getSimulation();
+    private final InvariantChecker checker = new InvariantChecker(cluster);
+    private final SurvivalCheck survivalCheck = checker.getSurvivalCheck();
+    private PartitionId partitionId;
+    private long endOffset;
+
+    @BeforeEach
+    void writeRecords() {
+        cluster.startAllNodes();
+        cluster.waitUntilHealthy();
+        partitionId = cluster.createTopic("events", 1, Map.of("retention.ms", "20000", "segment.ms", "900000"))
+                .getFirst();
+        new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(5);
+        endOffset = checker.getCommits(partitionId).getEndOffset();
+    }
+
+    @Test
+    void acceptsARemovalAfterTheRetentionHasElapsed() {
+        cluster.flushPartition(partitionId, false);
+        simulation.runUntil(() -> cluster.getPartition(partitionId).remoteLog().logStartOffset() > 0);
+        assertThat(Duration.ofNanos(simulation.getNowNanos())).isGreaterThan(Duration.ofSeconds(20));
+    }
+
+    @Test
+    void catchesAJumpOfTheClusterTime() {
+        cluster.flushPartition(partitionId, false);
+        // The cluster time follows the controllers' monotonic clocks, so this makes it jump.
+        cluster.getControllers().getNodes().forEach(node -> node.advanceMonotonicClock(Duration.ofSeconds(2)));
+        assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(30)))
+                .hasMessageContaining("Retention: logStartOffset moved from 0 to " + endOffset);
+    }
+
+    @Test
+    void catchesAGapOverTheRecordsOfOneSurvivingDisk() {
+        survivalCheck.destroyDisks(() -> eraseDisks(cluster.getBrokers().subList(0, 2)));
+        assertThatThrownBy(() -> survivalCheck.checkGap(partitionId, new OffsetRange(endOffset - 1, 1 << 24)))
+                .hasMessageContaining("the records below offset=%d have a copy", endOffset);
+    }
+
+    @Test
+    void catchesALossThatNoGapReports() {
+        survivalCheck.destroyDisks(() -> eraseDisks(cluster.getBrokers()));
+        assertThatThrownBy(survivalCheck::checkRecovery).hasMessageContaining("No gap reports the loss");
+        survivalCheck.checkGap(partitionId, new OffsetRange(0, 1 << 24));
+        survivalCheck.checkRecovery();
+    }
+
+    @Test
+    void catchesAGapThatLeavesLostOffsetsForReuse() {
+        survivalCheck.destroyDisks(() -> eraseDisks(cluster.getBrokers()));
+        assertThatThrownBy(() -> survivalCheck.checkGap(partitionId, new OffsetRange(0, endOffset - 1)))
+                .hasMessageContaining("committedOffset=" + endOffset);
+    }
+
+    @Test
+    void catchesTheDeletionOfACopyThatAConfirmedGapSkips() {
+        survivalCheck.acceptUnreachableCopies(partitionId);
+        survivalCheck.checkGap(partitionId, new OffsetRange(0, 1 << 24));
+        eraseDisks(cluster.getBrokers());
+        assertThatThrownBy(survivalCheck::checkRecovery).hasMessageContaining("no disk has offset=0");
+    }
+
+    private static void eraseDisks(List<SimulatedBroker> brokers) {
+        for (SimulatedBroker broker : brokers) {
+            broker.getNode().losePower();
+            broker.getNode().getDisk().erase();
+        }
+    }
+}
