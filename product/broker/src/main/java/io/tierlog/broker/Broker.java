@@ -3,6 +3,7 @@ package io.tierlog.broker;
 import io.tierlog.broker.admin.LeadershipHandover;
 import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.broker.control.MetadataClientConfig;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
@@ -11,6 +12,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.replication.ShardReplication;
+import io.tierlog.replication.copies.RetainedCopies;
 import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.storage.DiskStorage;
 import io.tierlog.storage.LocalStorage;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -45,6 +48,7 @@ public final class Broker {
     private final MetadataClient metadataClient;
     private final BrokerTiering tiering;
     private final Worker diskReader;
+    private final RetainedCopies retainedCopies;
     private final List<Shard> shards = new ArrayList<>();
     /** Those of the shards, followed by those of the connection loops. */
     private final List<RoutingLogService> logServices = new ArrayList<>();
@@ -73,9 +77,14 @@ public final class Broker {
                         config.replicationAddress(),
                         config.rack(),
                         config.shardCount()),
-                this::distributeImage);
+                this::distributeImage,
+                this::distributeAssignments);
         this.tiering = new BrokerTiering(environment, config.tiering(), objectStore, metadataClient, storage);
         this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
+        this.retainedCopies = new RetainedCopies(
+                environment.disk(),
+                environment.threads().createWorker("retained-copies", 1, Threads.Priority.BACKGROUND),
+                config.dataDirectory());
         RangeReader rangeReader = new RangeReader(
                 diskReader, Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes()));
         for (int index = 0; index < config.shardCount(); index++) {
@@ -89,6 +98,7 @@ public final class Broker {
                     logStore,
                     metadataClient,
                     rangeReader,
+                    retainedCopies,
                     shardTiering::getDiskPressure,
                     config.replicationCompression());
             shards.add(new Shard(index, config, environment, loop, logStore, shardTiering, replication));
@@ -160,6 +170,10 @@ public final class Broker {
         return tiering;
     }
 
+    public RetainedCopies getRetainedCopies() {
+        return retainedCopies;
+    }
+
     public LocalStorage getStorage() {
         return storage;
     }
@@ -191,6 +205,11 @@ public final class Broker {
                 .map(shard -> shard.callOnShard(
                         () -> storage.getLogStore(shard.getIndex()).writeCheckpoint()))
                 .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private void distributeAssignments(Map<PartitionId, List<Integer>> storedReplicas) {
+        shards.forEach(
+                shard -> shard.getLoop().execute(() -> shard.getReplication().onAssignmentsStored(storedReplicas)));
     }
 
     private void distributeImage(MetadataImage image, long brokerEpoch) {

@@ -96,7 +96,7 @@ final class Replica implements PartitionReplication.Listener {
         served.notifyMetadataListeners();
         served.notifyWatchers();
         tiering.close();
-        log.delete();
+        replication.discardLog();
     }
 
     void applyDiskPressure() {
@@ -132,6 +132,18 @@ final class Replica implements PartitionReplication.Listener {
         served.setLeadership(null);
         tiering.stopLeading();
         endedWriter.closeWriter();
+    }
+
+    @Override
+    public void onRecoveryUploadStarted(int leaderEpoch) {
+        tiering.startLeading(leaderEpoch);
+        // No writable leader is elected before the gap, so the end of the last segment is final.
+        tiering.onEpochMarkerCommitted();
+    }
+
+    @Override
+    public void onRecoveryUploadEnded() {
+        tiering.stopLeading();
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
-import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.replication.ShardReplication;
 import io.tierlog.replication.protocol.TickQueue;
@@ -26,12 +25,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One event loop and the replicas that it owns. Only {@link #callOnShard} may be called from another thread. */
 final class Shard implements PartitionLookup {
-    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
     private final int index;
     private final int shardCount;
@@ -141,7 +137,7 @@ final class Shard implements PartitionLookup {
         tiering.updateImage(newImage);
         logStore.setClusterTimeMs(newImage.clusterTimeMs());
         if (previousImage == null) {
-            deleteUnassignedLogs(newImage);
+
             scheduleTick();
         }
         if (previousImage == null || previousImage.topics() != newImage.topics()) {
@@ -198,24 +194,6 @@ final class Shard implements PartitionLookup {
         Replica replica = replicas.remove(partitionId);
         if (replica != null) {
             replica.deleteReplica();
-        }
-    }
-
-    /** Deletes the logs whose topic was deleted, or whose replica was moved, while this broker was stopped. */
-    private void deleteUnassignedLogs(MetadataImage firstImage) {
-        for (LocalLog log : List.copyOf(logStore.getLogs())) {
-            Partition partition = firstImage.getPartition(log.getPartitionId());
-            if (partition != null && partition.state().replicas().contains(brokerId)) {
-                continue;
-            }
-            if (log.getEndOffset() > log.getStartOffset()
-                    && PartitionState.getGeneration(log.getLastEpoch()) < firstImage.generation()) {
-                LOG.warn(
-                        "Keeping the local log of partition={}: the restored metadata does not assign it here, which does not prove that it was deleted",
-                        log.getPartitionId());
-            } else {
-                log.delete();
-            }
         }
     }
 

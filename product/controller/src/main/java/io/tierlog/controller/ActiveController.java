@@ -60,6 +60,7 @@ final class ActiveController implements BucketJobs.Host {
     private final ScopedLoop loop;
     private final FailureDetector detector;
     private final ProposalQueue proposals;
+    private final LogReports logReports = new LogReports();
     private final SessionSynchronizer synchronizer;
     private final PeriodicDecisions periodicDecisions;
     private @Nullable BucketJobs bucketJobs;
@@ -91,10 +92,7 @@ final class ActiveController implements BucketJobs.Host {
                 loop,
                 term,
                 new DecisionInputs(
-                        environment.random(),
-                        detector::hasRecentHeartbeat,
-                        new LogReports(),
-                        clusterClock::getMaxTimeMs),
+                        environment.random(), detector::hasRecentHeartbeat, logReports, clusterClock::getMaxTimeMs),
                 owner::restartLeadership);
         this.synchronizer = new SessionSynchronizer(
                 history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);
@@ -188,6 +186,12 @@ final class ActiveController implements BucketJobs.Host {
             }
             case BrokerMessage.Register register ->
                 proposeInSession(session, Priority.FAILOVER, entry -> decideRegistration(entry, session, register));
+            case BrokerMessage.Request(long requestId, ControllerRequest.ReportCommittedLogs report) -> {
+                // The reports of all brokers share the entry of the next tick.
+                logReports.addCommittedLogs(report);
+                session.sendMessage(new ControllerMessage.Result(
+                        requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
+            }
             case BrokerMessage.Request request ->
                 proposeInSession(
                         session, selectPriority(request.request()), entry -> decideRequest(entry, session, request));
@@ -257,6 +261,9 @@ final class ActiveController implements BucketJobs.Host {
             return () -> {};
         }
         try {
+            if (register.assignments() != null) {
+                entry.adoptAssignments(register.assignments());
+            }
             long brokerEpoch = entry.registerBroker(start);
             return () -> {
                 LOG.info(

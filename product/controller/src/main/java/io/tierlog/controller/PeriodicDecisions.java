@@ -82,6 +82,7 @@ final class PeriodicDecisions {
 
     private void decideTick(EntryBuilder entry) {
         entry.advanceClusterTime(clusterClock.advanceTime());
+        entry.recordCommittedLogs();
         if (entry.getImage().brokers().keySet().stream().anyMatch(detector::isLongUnavailable)) {
             entry.electWithoutUnavailableReplicas(detector::isLongUnavailable);
         }

@@ -303,7 +303,9 @@ final class FakeBroker implements CoordinatorHost {
                 false,
                 false,
                 -1,
-                0);
+                0,
+                List.of(),
+                null);
     }
 
     private void storeTopic(String name, List<Partition> partitions) {
@@ -332,7 +334,9 @@ final class FakeBroker implements CoordinatorHost {
                 0,
                 image.deletionQueue(),
                 image.unpublishedGaps(),
-                image.accessControl());
+                image.accessControl(),
+                image.committedLogs(),
+                image.restoreState());
         loop.execute(() -> {
             image = next;
             imageListener.run();

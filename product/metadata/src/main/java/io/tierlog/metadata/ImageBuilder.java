@@ -7,6 +7,7 @@ import io.tierlog.metadata.PendingDeletion.Reason;
 import io.tierlog.metadata.PendingDeletion.Target;
 import io.tierlog.metadata.access.AccessControl;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -28,6 +29,8 @@ final class ImageBuilder {
     private DeletionQueue deletionQueue;
     private TreePMap<PartitionId, UnpublishedGap> unpublishedGaps;
     private AccessControl accessControl;
+    private TreePMap<PartitionId, CommittedLog> committedLogs;
+    private @Nullable RestoreState restoreState;
 
     ImageBuilder(MetadataImage image, MetadataPosition position) {
         this.position = position;
@@ -43,6 +46,8 @@ final class ImageBuilder {
         deletionQueue = image.deletionQueue();
         unpublishedGaps = image.unpublishedGaps();
         accessControl = image.accessControl();
+        committedLogs = image.committedLogs();
+        restoreState = image.restoreState();
     }
 
     MetadataImage buildImage() {
@@ -59,7 +64,9 @@ final class ImageBuilder {
                 nextProducerId,
                 deletionQueue,
                 unpublishedGaps,
-                accessControl);
+                accessControl,
+                committedLogs,
+                restoreState);
     }
 
     void applyRecord(MetadataRecord record) {
@@ -108,6 +115,13 @@ final class ImageBuilder {
             }
             case MetadataRecord.GapPublished published ->
                 unpublishedGaps = unpublishedGaps.minus(published.partitionId());
+            case MetadataRecord.CommittedLogsAdvanced advanced ->
+                advanced.entries()
+                        .forEach(entry -> committedLogs = committedLogs.plus(entry.partitionId(), entry.log()));
+            case MetadataRecord.AssignmentsAdopted adopted ->
+                restoreState = Objects.requireNonNull(restoreState).withAssignments(adopted, this::hasPartition);
+            case MetadataRecord.RestoredBrokerDamaged(int brokerId) ->
+                restoreState = Objects.requireNonNull(restoreState).withDamagedBroker(brokerId);
             case MetadataRecord.DeletionsConfirmed confirmed ->
                 confirmed.deletionIds().forEach(this::confirmDeletion);
             case MetadataRecord.DeletionEnabled _ -> deletionQueue = deletionQueue.withEnabled(true);
@@ -143,6 +157,7 @@ final class ImageBuilder {
             PartitionId partitionId = new PartitionId(topic.topicId(), index++);
             createLogBuilder(partitionId, partition).deleteAllObjects();
             unpublishedGaps = unpublishedGaps.minus(partitionId);
+            committedLogs = committedLogs.minus(partitionId);
         }
         topics = topics.minus(topic.topicId());
         topicIdsByName = topicIdsByName.minus(topic.name());
@@ -192,6 +207,11 @@ final class ImageBuilder {
                     "The entry at %s refers to the unknown topicId=%s".formatted(position, topicId));
         }
         return topic;
+    }
+
+    private boolean hasPartition(PartitionId partitionId) {
+        Topic topic = topics.get(partitionId.topicId());
+        return topic != null && partitionId.index() < topic.partitions().size();
     }
 
     private Partition getPartition(PartitionId partitionId) {

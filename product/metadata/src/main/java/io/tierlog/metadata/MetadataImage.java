@@ -19,6 +19,8 @@ import org.pcollections.TreePMap;
  * @param generation increases with each restore from the bucket
  * @param clusterTimeMs the time by which retention measures age; it never decreases
  * @param unpublishedGaps the partitions that stay read-only until a snapshot with their newest gap is in the bucket
+ * @param committedLogs what the leaders have reported. It is not part of {@link Partition}, whose changes reach every replica
+ * @param restoreState null unless this generation began with a restore
  */
 public record MetadataImage(
         UUID clusterId,
@@ -33,7 +35,9 @@ public record MetadataImage(
         long nextProducerId,
         DeletionQueue deletionQueue,
         TreePMap<PartitionId, UnpublishedGap> unpublishedGaps,
-        AccessControl accessControl) {
+        AccessControl accessControl,
+        TreePMap<PartitionId, CommittedLog> committedLogs,
+        @Nullable RestoreState restoreState) {
 
     /** The state before the first entry. */
     public static final MetadataImage EMPTY = new MetadataImage(
@@ -49,7 +53,9 @@ public record MetadataImage(
             0,
             DeletionQueue.EMPTY,
             TreePMap.empty(),
-            AccessControl.EMPTY);
+            AccessControl.EMPTY,
+            TreePMap.empty(),
+            null);
 
     /** Offsets that recovery skipped, and the index of the entry that recorded them. */
     public record UnpublishedGap(OffsetRange offsets, long index) {}
@@ -83,6 +89,10 @@ public record MetadataImage(
                 visitor.accept(new PartitionId(topic.topicId(), index++), partition);
             }
         }
+    }
+
+    public CommittedLog getCommittedLog(PartitionId partitionId) {
+        return committedLogs.getOrDefault(partitionId, CommittedLog.EMPTY);
     }
 
     public @Nullable BrokerRegistration getBroker(int brokerId) {

@@ -73,6 +73,18 @@ public sealed interface MetadataRecord {
 
     record GapPublished(PartitionId partitionId) implements MetadataRecord {}
 
+    /** The latest report of one partition's leader. */
+    record CommittedLogEntry(PartitionId partitionId, CommittedLog log) {}
+
+    record CommittedLogsAdvanced(List<CommittedLogEntry> entries) implements MetadataRecord {}
+
+    /** Ends the adoption of an {@link AssignmentSnapshot}, whose other records precede it in the same entry. */
+    record AssignmentsAdopted(int generation, long index, List<ReplicaDirectory> directories)
+            implements MetadataRecord {}
+
+    /** Adds a broker to {@link RestoreState#damagedBrokerIds}. */
+    record RestoredBrokerDamaged(int brokerId) implements MetadataRecord {}
+
     record DeletionsConfirmed(List<Long> deletionIds) implements MetadataRecord {}
 
     record DeletionEnabled() implements MetadataRecord {}

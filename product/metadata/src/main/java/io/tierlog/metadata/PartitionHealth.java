@@ -4,7 +4,7 @@ package io.tierlog.metadata;
 public enum PartitionHealth {
     /** It has no leader. */
     OFFLINE,
-    /** Every copy of its tail is lost, and its leader serves only the remote history. */
+    /** No log is proven to hold its whole tail, and its leader serves only the remote history. */
     READ_ONLY,
     /** Its ISR is below {@code min.insync.replicas}, so writes are refused. */
     UNDER_MIN_ISR,

@@ -1,6 +1,8 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.AddedField;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas and the leadership of one partition.
@@ -11,7 +13,7 @@ import java.util.List;
  * @param leaderEpoch increases with every election, also when the partition loses its leader or a replica
  * @param partitionEpoch increases with every change of this record
  * @param minIsrSize the minimum ISR size in force; the leader proposes a changed topic setting
- * @param readOnly every copy of the tail is lost, and {@code leaderId} serves only the remote history; it writes no
+ * @param readOnly no log is proven to hold the whole tail, and {@code leaderId} serves only the remote history; it writes no
  *     epoch marker, has no followers and is not in the ISR
  * @param fullyUploaded every committed record is below {@link RemoteLog#endOffset}; while this is set or proposed, the
  *     leader does not advance the high watermark beyond that offset
@@ -19,6 +21,9 @@ import java.util.List;
  *     RemoteLog#endOffset}; {@link LogPosition#NO_EPOCH} unless the partition has resumed from the remote history
  * @param restoreReportCount 0, except from a restore until its first election. The ISR in the snapshot may be outdated, so
  *     {@code eligibleReplicas} are then the surviving replicas, of which any this many include a complete one
+ * @param suspendedDirectories directories that were eligible until their broker started with another one, or with an old
+ *     copy. Nothing has been committed since, so a broker that starts with one of them is eligible again
+ * @param recovery set while {@code partition recover} uploads the longest surviving log; no writable leader is elected then
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -34,7 +39,9 @@ public record PartitionState(
         boolean readOnly,
         boolean fullyUploaded,
         int resetEpoch,
-        int restoreReportCount) {
+        int restoreReportCount,
+        @AddedField List<ReplicaDirectory> suspendedDirectories,
+        @AddedField @Nullable TailRecovery recovery) {
     public static final int NO_LEADER = -1;
 
     /** The number of low bits of a leader epoch that count elections; the bits above them hold the generation. */
@@ -56,6 +63,11 @@ public record PartitionState(
     /** Returns the number of replicas without those that a reassignment is adding. */
     public int getReplicationFactor() {
         return replicas.size() - addingReplicas.size();
+    }
+
+    /** Returns whether {@code brokerId} is the read-only leader that uploads its log for {@link #recovery}. */
+    public boolean isUploadingForRecovery(int brokerId) {
+        return recovery != null && recovery.brokerId() == brokerId && leaderId == brokerId;
     }
 
     public boolean isReassigning() {

@@ -6,9 +6,13 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.replication.copies.LogComparison;
+import io.tierlog.replication.copies.RetainedCopies;
+import io.tierlog.replication.copies.UnassignedLogs;
 import io.tierlog.replication.follower.PartitionFollower;
 import io.tierlog.replication.follower.ShardFollowers;
 import io.tierlog.replication.leader.PartitionLeader;
@@ -20,6 +24,7 @@ import io.tierlog.storage.LocalSegment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +42,11 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         void onLeadershipStarted(PartitionLeader leader);
 
         void onLeadershipEnded();
+
+        /** Reports that this read-only leader must upload its closed segments up to the high watermark, for a recovery. */
+        void onRecoveryUploadStarted(int leaderEpoch);
+
+        void onRecoveryUploadEnded();
 
         /** Reports a higher high watermark, or that the leader's epoch marker is committed. */
         void onCommitted();
@@ -61,6 +71,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     private final DoubleSupplier diskPressure;
     private final ShardLeaders leaders;
     private final ShardFollowers followers;
+    private final RetainedCopies retainedCopies;
+    private final UnassignedLogs unassignedLogs;
     private final Runnable closeListener;
     private final LocalLog log;
     private final Listener listener;
@@ -68,6 +80,11 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     private Partition partition;
     private Role role = new Role.Idle();
     private @Nullable SegmentRepairer repairer;
+    private CompletableFuture<?> lastLogChange = CompletableFuture.completedFuture(null);
+    private boolean uploadingForRecovery;
+
+    /** The leader epoch in which the log's irreplaceable segments were last retained. */
+    private int retentionEpoch = LogPosition.NO_EPOCH;
 
     PartitionReplication(
             NodeEnvironment environment,
@@ -77,6 +94,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             DoubleSupplier diskPressure,
             ShardLeaders leaders,
             ShardFollowers followers,
+            RetainedCopies retainedCopies,
+            UnassignedLogs unassignedLogs,
             Runnable closeListener,
             LocalLog log,
             Topic topic,
@@ -89,6 +108,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         this.diskPressure = diskPressure;
         this.leaders = leaders;
         this.followers = followers;
+        this.retainedCopies = retainedCopies;
+        this.unassignedLogs = unassignedLogs;
         this.closeListener = closeListener;
         this.log = log;
         this.topic = topic;
@@ -103,6 +124,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         topic = newTopic;
         partition = newPartition;
         if (epochChanged) {
+            stopRecoveryUpload();
             stopRole();
         }
         if (role instanceof Role.Leader(PartitionLeader leader)) {
@@ -116,13 +138,27 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         return role instanceof Role.Follower(PartitionFollower follower) && follower.isAccepted();
     }
 
-    /** Stops replication, before the log is deleted. */
+    /** Stops replication, before {@link #discardLog}. */
     public void close() {
+        stopRecoveryUpload();
         replaceRole(new Role.Closed());
         if (repairer != null) {
             repairer.stopRepair();
         }
         closeListener.run();
+    }
+
+    /** Deletes the log as soon as it cannot be the last copy of a record. */
+    public void discardLog() {
+        unassignedLogs.addRemovedLog(log, lastLogChange);
+    }
+
+    /** Delays the first role until an earlier replica's truncation, reset or copy of this log has ended. */
+    void takeOverLog() {
+        CompletableFuture<?> operation = unassignedLogs.releaseLog(log.getPartitionId());
+        if (!operation.isDone()) {
+            awaitLogChange(operation, this::startRole, _ -> startRole());
+        }
     }
 
     @Override
@@ -189,7 +225,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     @Override
     public void resetLog(LogPosition position, byte[] producerSnapshot) {
         stopRole();
-        awaitLogChange(log.reset(position, producerSnapshot), this::startRole, this::failFatally);
+        if (retainIrreplaceableSegments()) {
+            awaitLogChange(log.reset(position, producerSnapshot), this::startRole, this::failFatally);
+        }
     }
 
     /** As {@link #resetLog}, for a truncation. */
@@ -260,6 +298,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
 
     private void awaitLogChange(CompletableFuture<?> change, Runnable nextStep, Consumer<Throwable> onFailure) {
         role = new Role.ChangingLog();
+        lastLogChange = change;
         loop.handleCompletion(
                 change,
                 ignored -> {
@@ -285,33 +324,95 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         if (state.hasWritableLeader() && state.leaderId() == cluster.getBrokerId()) {
             if (continuesRemoteChain()) {
                 startLeader();
-            } else {
+            } else if (retainIrreplaceableSegments()) {
                 resumeFromRemoteChain();
             }
         } else if (!log.getSyncedPosition().equals(getEndPosition())) {
             // A subscription and a report state the durable end of the log; onSynced calls this method again.
             return;
+        } else if (state.hasWritableLeader()
+                && !cluster.getStoredAssignments().containsReplica(log.getPartitionId(), cluster.getBrokerId())) {
+            cluster.getStoredAssignments().runAfterWrite(log.getPartitionId(), this::startRole);
         } else if (state.hasWritableLeader()) {
             PartitionFollower follower = followers.createFollower(log, state, this);
             role = new Role.Follower(follower);
             follower.startFollowing();
-        } else {
-            sendReport(state);
+        } else if (prepareRecoveryUpload(state)) {
+            sendReport();
             scheduleRetry();
         }
     }
 
-    /** Reports the log's end. The outcome is irrelevant, since the report is repeated until the epoch changes. */
-    private void sendReport(PartitionState state) {
-        // A withdrawn replica must not be elected with the damaged batches that it cannot replicate.
-        if (state.eligibleReplicas().contains(cluster.getBrokerId())
-                || SegmentRepairer.findUnuploadedDamage(log, partition).isEmpty()) {
-            controller.sendRequest(new ControllerRequest.ReportLog(
-                    log.getPartitionId(),
-                    state.leaderEpoch(),
-                    cluster.getBrokerId(),
-                    cluster.getBrokerEpoch(),
-                    getEndPosition()));
+    /** The outcome is irrelevant, since the report is repeated until a writable leader is elected. */
+    private void sendReport() {
+        controller.sendRequest(compareLog().createReport(cluster.getBrokerId(), cluster.getBrokerEpoch()));
+    }
+
+    private LogComparison compareLog() {
+        return new LogComparison(log, partition, cluster.getImage().getCommittedLog(log.getPartitionId()));
+    }
+
+    /** Returns whether the log may be reset. Otherwise it copies segments first, and then starts the role again. */
+    private boolean retainIrreplaceableSegments() {
+        int leaderEpoch = getState().leaderEpoch();
+        if (retentionEpoch == leaderEpoch) {
+            return true;
+        }
+        CompletableFuture<?> copy = retainedCopies.retainSegments(compareLog());
+        if (copy.state() == Future.State.SUCCESS) {
+            return true;
+        }
+        awaitLogChange(
+                copy,
+                () -> {
+                    retentionEpoch = leaderEpoch;
+                    startRole();
+                },
+                failure -> {
+                    LOG.warn(
+                            "Cannot retain the segments of partition={}; retrying: {}",
+                            log.getPartitionId(),
+                            failure.toString());
+                    restartRoleLater();
+                });
+        return false;
+    }
+
+    /**
+     * Starts to upload the log if a recovery has chosen it. Returns false if a suffix that the committed history has
+     * replaced must be cut first; the role then starts again.
+     */
+    private boolean prepareRecoveryUpload(PartitionState state) {
+        TailRecovery recovery = state.recovery();
+        if (recovery == null || uploadingForRecovery || !state.isUploadingForRecovery(cluster.getBrokerId())) {
+            return true;
+        }
+        long endOffset = recovery.gap().startOffset();
+        LocalSegment lastSegment = log.findSegment(endOffset - 1);
+        if (lastSegment != null && lastSegment.getEndOffset() > endOffset) {
+            awaitLogChange(
+                    log.truncate(new LogPosition(lastSegment.getEpoch(), endOffset)), this::startRole, failure -> {
+                        LOG.warn(
+                                "Cannot cut partition={} at offset={} for its recovery: {}",
+                                log.getPartitionId(),
+                                endOffset,
+                                failure.toString());
+                        sendReport();
+                        restartRoleLater();
+                    });
+            return false;
+        }
+        log.closeSegment();
+        log.advanceHighWatermark(endOffset);
+        uploadingForRecovery = true;
+        listener.onRecoveryUploadStarted(state.leaderEpoch());
+        return true;
+    }
+
+    private void stopRecoveryUpload() {
+        if (uploadingForRecovery) {
+            uploadingForRecovery = false;
+            listener.onRecoveryUploadEnded();
         }
     }
 

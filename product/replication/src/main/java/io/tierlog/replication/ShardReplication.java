@@ -11,6 +11,8 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.replication.copies.RetainedCopies;
+import io.tierlog.replication.copies.UnassignedLogs;
 import io.tierlog.replication.follower.ShardFollowers;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.replication.leader.ShardLeaders;
@@ -39,6 +41,8 @@ public final class ShardReplication {
     private final Pacing pacing = new Pacing();
     private final ShardLeaders leaders;
     private final ShardFollowers followers;
+    private final RetainedCopies retainedCopies;
+    private final UnassignedLogs unassignedLogs;
     private final Map<PartitionId, PartitionReplication> replicas = new HashMap<>();
 
     /**
@@ -54,6 +58,7 @@ public final class ShardReplication {
             LogStore logStore,
             ControllerClient controller,
             RangeReader rangeReader,
+            RetainedCopies retainedCopies,
             DoubleSupplier diskPressure,
             boolean compressesBetweenRacks) {
         this.environment = environment;
@@ -63,6 +68,8 @@ public final class ShardReplication {
         this.rangeReader = rangeReader;
         this.diskPressure = diskPressure;
         this.cluster = new ClusterView(brokerId);
+        this.retainedCopies = retainedCopies;
+        this.unassignedLogs = new UnassignedLogs(cluster, controller, retainedCopies);
         ZstdCodec codec = new ZstdCodec(environment.allocator());
         this.leaders = new ShardLeaders(
                 environment,
@@ -92,7 +99,16 @@ public final class ShardReplication {
 
     /** Passes each new image, before the changes of single partitions. */
     public void updateImage(MetadataImage image, long brokerEpoch) {
+        boolean isFirstImage = !cluster.hasImage();
         cluster.updateImage(image, brokerEpoch);
+        if (isFirstImage) {
+            logStore.getLogs().forEach(unassignedLogs::addIfUnassigned);
+        }
+    }
+
+    /** Reports the replicas of this broker's partitions, as its disk has them. */
+    public void onAssignmentsStored(Map<PartitionId, List<Integer>> storedReplicas) {
+        cluster.getStoredAssignments().onWritten(storedReplicas);
     }
 
     /** Starts to replicate {@code log}; {@link PartitionReplication#updateMetadata} gives it its role. */
@@ -106,12 +122,15 @@ public final class ShardReplication {
                 diskPressure,
                 leaders,
                 followers,
+                retainedCopies,
+                unassignedLogs,
                 () -> replicas.remove(log.getPartitionId()),
                 log,
                 topic,
                 partition,
                 listener);
         log.setListener(replica);
+        replica.takeOverLog();
         replicas.put(log.getPartitionId(), replica);
         return replica;
     }
@@ -131,6 +150,7 @@ public final class ShardReplication {
         logStore.setSyncIntervalNanos(pacing.getReplicationIntervalNanos());
         followers.onTick();
         leaders.onTick();
+        unassignedLogs.onTick();
     }
 
     private ConnectionHandler acceptRepair(Connection connection) {

@@ -99,7 +99,9 @@ final class TieringFixture {
                     getLeaderEpoch(id.index()),
                     1,
                     controller.image.getBroker(1).brokerEpoch(),
-                    log.getSyncedPosition()));
+                    log.getSyncedPosition(),
+                    log.getEndOffset(),
+                    false));
         }
         startLeading();
     }

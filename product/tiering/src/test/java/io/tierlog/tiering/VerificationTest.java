@@ -149,7 +149,9 @@ class VerificationTest {
                 0,
                 image.deletionQueue(),
                 image.unpublishedGaps(),
-                image.accessControl());
+                image.accessControl(),
+                image.committedLogs(),
+                image.restoreState());
         assertThat(findDamage())
                 .extracting(Damage::kind, Damage::startOffset)
                 .containsExactly(

@@ -137,14 +137,14 @@ final class FinalScenarios {
         erasedBrokers.forEach(broker -> broker.getNode().getDisk().erase());
         operator.restoreControllers();
         cluster.startAllNodes();
+        // With two erased disks, an unknown reassignment could have made them a partition's whole ISR.
         recoverPartitions(partitions.stream()
-                .filter(partitionId -> erasedBrokers.stream()
-                                .filter(broker -> cluster.getPartition(partitionId)
+                .filter(partitionId -> erasedBrokers.size() >= 2
+                        && erasedBrokers.stream()
+                                .anyMatch(broker -> cluster.getPartition(partitionId)
                                         .state()
                                         .replicas()
-                                        .contains(broker.getBrokerId()))
-                                .count()
-                        >= 2)
+                                        .contains(broker.getBrokerId())))
                 .toList());
     }
 

@@ -101,7 +101,9 @@ final class SyntheticCatalog {
                 image.nextProducerId(),
                 image.deletionQueue(),
                 image.unpublishedGaps(),
-                image.accessControl());
+                image.accessControl(),
+                image.committedLogs(),
+                image.restoreState());
     }
 
     List<ExpiringSegment> getExpiringSegments(int partitionIndex) {
@@ -163,7 +165,9 @@ final class SyntheticCatalog {
                 /* readOnly= */ false,
                 /* fullyUploaded= */ true,
                 LogPosition.NO_EPOCH,
-                /* restoreReportCount= */ 0);
+                /* restoreReportCount= */ 0,
+                List.of(),
+                null);
     }
 
     private RemoteLog writeChain(PartitionId partitionId) {

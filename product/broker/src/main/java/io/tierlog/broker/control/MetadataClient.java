@@ -1,8 +1,10 @@
 package io.tierlog.broker.control;
 
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.codec.MetadataCodec;
@@ -15,9 +17,11 @@ import io.tierlog.metadata.wire.ControllerMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +61,7 @@ public final class MetadataClient implements ControllerClient {
     private final EventLoop loop;
     private final UUID startId;
     private final PositionFile positionFile;
+    private final AssignmentFile assignmentFile;
     private final RequestTable requests;
     private final ImageFollower follower = new ImageFollower();
     private final List<ControllerLink> links = new ArrayList<>();
@@ -75,13 +80,25 @@ public final class MetadataClient implements ControllerClient {
     private long tickCount;
     private volatile boolean connected;
 
-    public MetadataClient(NodeEnvironment environment, MetadataClientConfig config, Listener listener) {
+    /** {@code assignmentListener} receives the replicas of this broker's partitions, as its disk has them. */
+    public MetadataClient(
+            NodeEnvironment environment,
+            MetadataClientConfig config,
+            Listener listener,
+            Consumer<Map<PartitionId, List<Integer>>> assignmentListener) {
         this.environment = environment;
         this.config = config;
         this.listener = listener;
         this.loop = environment.threads().createEventLoop("metadata-client");
         this.startId = environment.generateId();
         this.positionFile = new PositionFile(environment, loop, config.dataDirectory());
+        this.assignmentFile = new AssignmentFile(
+                environment.disk(),
+                environment.threads().createWorker("assignments", 1, Threads.Priority.LIVE),
+                loop,
+                config.dataDirectory(),
+                config.brokerId(),
+                assignmentListener);
         this.requests = new RequestTable(loop);
         environment
                 .metrics()
@@ -95,10 +112,7 @@ public final class MetadataClient implements ControllerClient {
     public void start() {
         loop.execute(() -> positionFile.readPosition(storedPosition -> {
             storedPosition.ifPresent(follower::setStoredPosition);
-            LinkEvents events = new LinkEvents();
-            config.controllers().forEach(address -> links.add(new ControllerLink(environment, loop, address, events)));
-            links.forEach(ControllerLink::connect);
-            loop.schedule(ControllerLink.TICK_INTERVAL, this::handleTick);
+            assignmentFile.readSnapshot(this::connectLinks, environment.fatalErrorHandler());
         }));
     }
 
@@ -137,6 +151,13 @@ public final class MetadataClient implements ControllerClient {
         loop.execute(() -> result.complete(
                 links.stream().map(ControllerLink::describeController).toList()));
         return result;
+    }
+
+    private void connectLinks() {
+        LinkEvents events = new LinkEvents();
+        config.controllers().forEach(address -> links.add(new ControllerLink(environment, loop, address, events)));
+        links.forEach(ControllerLink::connect);
+        loop.schedule(ControllerLink.TICK_INTERVAL, this::handleTick);
     }
 
     private void handleTick() {
@@ -277,6 +298,7 @@ public final class MetadataClient implements ControllerClient {
             positionFile.updatePosition(Objects.requireNonNull(follower.getHighestApplied()));
         }
         brokerEpoch = registration.brokerEpoch();
+        assignmentFile.updateImage(image);
         listener.onImage(image, brokerEpoch);
         connected = true;
         requests.attachSession(link);
@@ -309,7 +331,8 @@ public final class MetadataClient implements ControllerClient {
                     config.shardCount(),
                     config.damaged(),
                     List.of());
-            link.sendMessage(new BrokerMessage.Register(start, previousBrokerEpoch));
+            link.sendMessage(
+                    new BrokerMessage.Register(start, previousBrokerEpoch, assignmentFile.findMissingSnapshot(image)));
         }
     }
 

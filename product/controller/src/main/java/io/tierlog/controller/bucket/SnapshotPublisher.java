@@ -175,6 +175,7 @@ final class SnapshotPublisher {
                     MetadataRecord.SegmentCommitted _,
                     MetadataRecord.PageCommitted _,
                     MetadataRecord.GapPublished _,
+                    MetadataRecord.CommittedLogsAdvanced _,
                     MetadataRecord.DeletionsConfirmed _ -> Urgency.PERIODIC;
             // A restore takes the replicas that may hold the tail from the snapshot.
             case MetadataRecord.LogStartAdvanced _, MetadataRecord.BrokerChanged _, MetadataRecord.PartitionChanged _ ->

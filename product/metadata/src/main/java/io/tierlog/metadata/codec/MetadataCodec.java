@@ -13,6 +13,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
 import java.util.List;
@@ -36,7 +37,8 @@ public final class MetadataCodec {
     record Result(
             ControllerRequest.@Nullable ProducerIdBlock producerIds,
             ControllerRequest.@Nullable CreatedTopic topic,
-            @Nullable OffsetRange offsets) {}
+            @Nullable OffsetRange offsets,
+            @Nullable PartitionCopies copies) {}
 
     private MetadataCodec() {}
 
@@ -74,17 +76,18 @@ public final class MetadataCodec {
     public static byte[] encodeResult(Object result) {
         return encodeValue(
                 switch (result) {
-                    case ControllerRequest.Done _ -> new Result(null, null, null);
-                    case ControllerRequest.ProducerIdBlock block -> new Result(block, null, null);
-                    case ControllerRequest.CreatedTopic topic -> new Result(null, topic, null);
-                    case OffsetRange offsets -> new Result(null, null, offsets);
+                    case ControllerRequest.Done _ -> new Result(null, null, null, null);
+                    case ControllerRequest.ProducerIdBlock block -> new Result(block, null, null, null);
+                    case ControllerRequest.CreatedTopic topic -> new Result(null, topic, null, null);
+                    case OffsetRange offsets -> new Result(null, null, offsets, null);
+                    case PartitionCopies copies -> new Result(null, null, null, copies);
                     default -> throw new IllegalArgumentException("Not the result of a request: " + result.getClass());
                 });
     }
 
     public static Object decodeResult(byte[] bytes) {
         Result result = decodeValue(bytes, Result.class);
-        return Stream.<@Nullable Object>of(result.producerIds(), result.topic(), result.offsets())
+        return Stream.<@Nullable Object>of(result.producerIds(), result.topic(), result.offsets(), result.copies())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(ControllerRequest.Done::new);

@@ -8,9 +8,11 @@ import io.tierlog.metadata.DeletionQueue;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataImage.UnpublishedGap;
 import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.MetadataRecord.CommittedLogEntry;
 import io.tierlog.metadata.MetadataRecord.QuotasChanged;
 import io.tierlog.metadata.MetadataRecord.ScramCredentialChanged;
 import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.AclEntry;
@@ -39,7 +41,9 @@ record Snapshot(
         List<PartitionGap> unpublishedGaps,
         List<ScramCredentialChanged> credentials,
         List<AclEntry> acls,
-        List<QuotasChanged> quotas) {
+        List<QuotasChanged> quotas,
+        @AddedField List<CommittedLogEntry> committedLogs,
+        @AddedField @Nullable RestoreState restoreState) {
 
     record PartitionGap(PartitionId partitionId, UnpublishedGap gap) {}
 
@@ -62,7 +66,9 @@ record Snapshot(
                 listEntries(image.unpublishedGaps(), PartitionGap::new),
                 listEntries(access.credentials(), ScramCredentialChanged::new),
                 List.copyOf(access.acls()),
-                listEntries(access.quotas(), QuotasChanged::new));
+                listEntries(access.quotas(), QuotasChanged::new),
+                listEntries(image.committedLogs(), CommittedLogEntry::new),
+                image.restoreState());
     }
 
     MetadataImage toImage() {
@@ -91,7 +97,10 @@ record Snapshot(
                 nextProducerId,
                 queue,
                 unpublishedGaps.stream().collect(TreePMap.toTreePMap(PartitionGap::partitionId, PartitionGap::gap)),
-                access);
+                access,
+                committedLogs.stream()
+                        .collect(TreePMap.toTreePMap(CommittedLogEntry::partitionId, CommittedLogEntry::log)),
+                restoreState);
     }
 
     private static <K, V, T> List<T> listEntries(Map<K, V> map, BiFunction<K, V, T> factory) {

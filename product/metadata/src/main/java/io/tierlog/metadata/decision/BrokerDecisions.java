@@ -6,6 +6,8 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.ReplicaDirectory;
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.rpc.BrokerStart;
 import java.util.HashSet;
 import java.util.Set;
@@ -59,13 +61,20 @@ final class BrokerDecisions {
                 Status.ACTIVE,
                 previous != null && previous.drained())));
 
-        boolean hasLostAllReplicas = start.allReplicasDamaged()
-                || previous == null
-                || !previous.directoryId().equals(start.directoryId());
+        RestoreState restore = image.restoreState();
+        if (start.allReplicasDamaged()
+                && restore != null
+                && !restore.damagedBrokerIds().contains(brokerId)) {
+            entry.addRecord(new MetadataRecord.RestoredBrokerDamaged(brokerId));
+        }
         Set<PartitionId> damagedPartitions = new HashSet<>(start.damagedPartitions());
         changePartitions(brokerId, change -> {
             change.removeBroker(brokerId, entry.getInputs().hasRecentHeartbeat());
-            if (hasLostAllReplicas || damagedPartitions.contains(change.getPartitionId())) {
+            if (previous != null && !previous.directoryId().equals(start.directoryId())) {
+                change.suspendEligibility(new ReplicaDirectory(brokerId, previous.directoryId()));
+            }
+            change.resumeEligibility(new ReplicaDirectory(brokerId, start.directoryId()));
+            if (previous == null || start.allReplicasDamaged() || damagedPartitions.contains(change.getPartitionId())) {
                 change.removeEligibility(brokerId);
             } else {
                 change.markRestarted(brokerId);

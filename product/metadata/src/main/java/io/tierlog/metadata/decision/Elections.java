@@ -1,6 +1,7 @@
 package io.tierlog.metadata.decision;
 
 import static io.tierlog.metadata.PartitionState.NO_LEADER;
+import static io.tierlog.metadata.decision.BrokerIds.concatenateLists;
 import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 
 import io.tierlog.common.LogPosition;
@@ -10,7 +11,8 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
-import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.ReplicaDirectory;
+import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import java.util.ArrayList;
@@ -40,11 +42,13 @@ final class Elections {
     private static final int PREFERRED_LEADER_STEP_COUNT = 100;
 
     private final PendingEntry entry;
+    private final CompletenessChecks checks;
     /** Counted on first use, since most entries choose no leader. */
     private @Nullable Map<Integer, Integer> leaderCounts;
 
-    Elections(PendingEntry entry) {
+    Elections(PendingEntry entry, CompletenessChecks checks) {
         this.entry = entry;
+        this.checks = checks;
     }
 
     /** Elects a leader if one is needed and possible, and records the change if there is any. */
@@ -68,8 +72,7 @@ final class Elections {
     void reportLog(ReportLog report) {
         Partition partition = entry.requireLeaderEpoch(report.partitionId(), report.leaderEpoch());
         entry.requireBrokerEpoch(report.brokerId(), report.brokerEpoch());
-        if (!partition.state().hasWritableLeader()
-                && partition.state().replicas().contains(report.brokerId())) {
+        if (!partition.state().hasWritableLeader()) {
             entry.getInputs().logReports().addReport(report);
             completeChange(new PartitionChange(report.partitionId(), partition));
         }
@@ -145,8 +148,9 @@ final class Elections {
             if (state.hasWritableLeader()) {
                 return;
             }
-            List<Integer> missingReplicas =
-                    removeIds(state.eligibleReplicas(), entry.filterActiveBrokers(state.replicas()));
+            List<Integer> missingReplicas = concatenateLists(
+                    removeIds(state.eligibleReplicas(), entry.filterActiveBrokers(state.replicas())),
+                    checks.listAwaitedBrokers(state));
             if (!missingReplicas.isEmpty() && missingReplicas.stream().allMatch(isLongUnavailable::test)) {
                 PartitionChange change = new PartitionChange(partitionId, partition);
                 electFromRemoteHistory(change);
@@ -157,6 +161,11 @@ final class Elections {
 
     private void electLeader(PartitionChange change) {
         PartitionState state = change.getState();
+        TailRecovery recovery = state.recovery();
+        if (recovery != null) {
+            electForRecovery(change, recovery);
+            return;
+        }
         List<Integer> candidates = state.isr();
         if (candidates.isEmpty()) {
             // A silent replica that is still running is elected when its report arrives.
@@ -172,7 +181,21 @@ final class Elections {
         }
         electFromReports(change);
         state = change.getState();
-        if (!state.hasWritableLeader() && state.eligibleReplicas().isEmpty()) {
+        if (!state.hasWritableLeader() && checks.hasTooFewCopies(state)) {
+            electFromRemoteHistory(change);
+        }
+    }
+
+    /** Returns the read-only leadership to the broker that a recovery has chosen, once it has reported its log again. */
+    private void electForRecovery(PartitionChange change, TailRecovery recovery) {
+        ReportLog report = getCurrentReport(change, recovery.brokerId());
+        PartitionState state = change.getState();
+        if (report != null
+                && report.recoverableEndOffset() >= recovery.gap().startOffset()
+                && state.leaderId() != recovery.brokerId()
+                && state.replicas().contains(recovery.brokerId())) {
+            change.electReadOnlyLeader(recovery.brokerId());
+        } else {
             electFromRemoteHistory(change);
         }
     }
@@ -182,23 +205,25 @@ final class Elections {
         PartitionState state = change.getState();
         for (int brokerId : state.replicas()) {
             ReportLog report = getCurrentReport(change, brokerId);
-            if (report == null) {
+            // A withdrawn replica must not win with the damaged batches that it cannot replicate.
+            if (report == null || (report.damaged() && !state.eligibleReplicas().contains(brokerId))) {
                 continue;
             }
             // After a restore, a replica that was merely behind still counts among the required reports.
-            if (state.restoreReportCount() == 0
-                    && lacksCommittedRecords(report.position(), state, change.getRemoteLog())) {
-                change.removeEligibility(brokerId);
+            if (state.restoreReportCount() == 0 && checks.lacksCommittedRecords(change, report.position())) {
+                suspendEligibility(change, brokerId);
             } else {
                 reports.add(report);
             }
         }
         List<Integer> eligibleReplicas = change.getState().eligibleReplicas();
         Predicate<ReportLog> isEligible = report -> eligibleReplicas.contains(report.brokerId());
+        List<Integer> reporterIds =
+                reports.stream().filter(isEligible).map(ReportLog::brokerId).toList();
         if (eligibleReplicas.isEmpty()
-                || reports.stream().filter(isEligible).count()
-                        < Math.max(
-                                state.restoreReportCount(), Math.min(REQUIRED_REPORT_COUNT, eligibleReplicas.size()))) {
+                || reporterIds.size()
+                        < Math.max(state.restoreReportCount(), Math.min(REQUIRED_REPORT_COUNT, eligibleReplicas.size()))
+                || !checks.excludesUnknownAssignment(state, reporterIds)) {
             return;
         }
         // Among equal positions an eligible replica wins, and then the one that is first in the assignment.
@@ -206,11 +231,26 @@ final class Elections {
                 .thenComparing(isEligible::test)
                 .thenComparingInt(report -> -state.replicas().indexOf(report.brokerId()));
         ReportLog winner = Collections.max(reports, ranking);
-        if (lacksCommittedRecords(winner.position(), state, change.getRemoteLog())) {
-            eligibleReplicas.forEach(change::removeEligibility);
+        if (checks.lacksCommittedRecords(change, winner.position())
+                || (state.restoreReportCount() > 0 && hasMovedAway(change, winner))) {
+            eligibleReplicas.forEach(brokerId -> suspendEligibility(change, brokerId));
         } else {
             change.electLeader(winner.brokerId());
         }
+    }
+
+    /** Returns whether the best log of a restored assignment is deleted, or is behind the log of an unassigned broker. */
+    private boolean hasMovedAway(PartitionChange change, ReportLog winner) {
+        return winner.position().epoch() == LogPosition.NO_EPOCH
+                || entry.listReports(change.getPartitionId()).stream()
+                        .anyMatch(report -> !change.getState().replicas().contains(report.brokerId())
+                                && report.position().compareTo(winner.position()) > 0);
+    }
+
+    /** An old copy of a directory has the id of the current one, which may still return. */
+    private void suspendEligibility(PartitionChange change, int brokerId) {
+        change.suspendEligibility(
+                new ReplicaDirectory(brokerId, entry.requireBroker(brokerId).directoryId()));
     }
 
     /** Returns the broker's report, if the broker is active and the report has the current leader and broker epochs. */
@@ -221,17 +261,6 @@ final class Elections {
                         && entry.isActiveInEpoch(brokerId, report.brokerEpoch())
                 ? report
                 : null;
-    }
-
-    /** Returns whether the metadata proves that a log at {@code position} is rolled back or has never caught up. */
-    private static boolean lacksCommittedRecords(LogPosition position, PartitionState state, RemoteLog remoteLog) {
-        LogPosition remoteEnd = remoteLog.getEndPosition();
-        if (position.epoch() < state.resetEpoch()) {
-            // As the leader this replica would start at the remote end, which is right until a later record commits.
-            return remoteEnd.epoch() >= state.resetEpoch() || remoteLog.logStartOffset() > remoteEnd.endOffset();
-        }
-        return position.epoch() < remoteEnd.epoch()
-                || position.endOffset() < Math.max(remoteEnd.endOffset(), remoteLog.logStartOffset());
     }
 
     /** Resumes at the remote end offset if no committed record lies above it, and otherwise serves what is uploaded. */

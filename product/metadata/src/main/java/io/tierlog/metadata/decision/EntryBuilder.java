@@ -3,6 +3,7 @@ package io.tierlog.metadata.decision;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.FeatureLevels;
+import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DeletionQueue;
 import io.tierlog.metadata.MetadataImage;
@@ -37,10 +38,11 @@ public final class EntryBuilder {
 
     public EntryBuilder(MetadataImage image, DecisionInputs inputs) {
         entry = new PendingEntry(image, inputs);
-        elections = new Elections(entry);
+        CompletenessChecks checks = new CompletenessChecks(entry);
+        elections = new Elections(entry, checks);
         brokers = new BrokerDecisions(entry, elections);
         replicaSets = new ReplicaSetDecisions(entry, elections);
-        recovery = new RecoveryDecisions(entry, elections);
+        recovery = new RecoveryDecisions(entry, elections, checks);
         uploads = new UploadDecisions(entry);
         detachedSegments = new DetachedSegments(entry, uploads);
         topics = new TopicDecisions(entry);
@@ -92,6 +94,20 @@ public final class EntryBuilder {
     public long registerBroker(BrokerStart start) {
         requireFormat();
         return brokers.registerBroker(start);
+    }
+
+    /** Adopts the assignments that a broker has stored, if the image was restored from older ones. It precedes the registration. */
+    public void adoptAssignments(AssignmentSnapshot snapshot) {
+        new AssignmentAdoption(entry, elections).adoptAssignments(snapshot);
+    }
+
+    /** Records the committed offsets that the leaders have reported since the previous call. */
+    public void recordCommittedLogs() {
+        List<MetadataRecord.CommittedLogEntry> entries =
+                entry.getInputs().logReports().takeCommittedLogs(getImage());
+        if (!entries.isEmpty()) {
+            entry.addRecord(new MetadataRecord.CommittedLogsAdvanced(entries));
+        }
     }
 
     /**
@@ -162,7 +178,15 @@ public final class EntryBuilder {
                 return recovery.recoverPartition(recover.partitionId());
             }
             case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
-            case ControllerRequest.AttachSegments attach -> detachedSegments.attachEvictedSegments(attach);
+            case ControllerRequest.DescribeCopies describe -> {
+                return recovery.describeCopies(describe.partitionId());
+            }
+            case ControllerRequest.ReportCommittedLogs report ->
+                entry.getInputs().logReports().addCommittedLogs(report);
+            case ControllerRequest.AttachSegments attach -> {
+                detachedSegments.attachEvictedSegments(attach);
+                recovery.completeUpload(attach.partitionId());
+            }
             case ControllerRequest.ReserveOffsets reserve -> OffsetReservations.reserveOffsets(entry, reserve);
             case ControllerRequest.AlterPartition alter -> replicaSets.alterPartition(alter);
             case ControllerRequest.ReassignPartition reassign ->
@@ -176,8 +200,10 @@ public final class EntryBuilder {
             case ControllerRequest.ElectPreferredLeader elect -> elections.electPreferredLeader(elect.partitionId());
             case ControllerRequest.BeginUpload begin -> uploads.beginUpload(begin.partitionId(), begin.upload());
             case ControllerRequest.AbortUpload abort -> uploads.abortUpload(abort.partitionId(), abort.objectId());
-            case ControllerRequest.CommitSegment commit ->
+            case ControllerRequest.CommitSegment commit -> {
                 uploads.commitSegment(commit.partitionId(), commit.segment());
+                recovery.completeUpload(commit.partitionId());
+            }
             case ControllerRequest.CommitPage commit ->
                 uploads.commitPage(commit.partitionId(), commit.page(), commit.replacedPageId());
             case ControllerRequest.AdvanceLogStart advance -> uploads.advanceLogStart(advance);

@@ -1,8 +1,14 @@
 package io.tierlog.metadata.decision;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.CommittedLog;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,14 +16,47 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest report of each replica whose partition has no writable leader. Replicas repeat their reports, so a new
- * controller leader starts with an empty instance. Owned by the thread that decides.
+ * The latest report of each log whose partition has no writable leader, and the committed offsets that the metadata log
+ * does not have yet. Brokers repeat both, so a new controller leader starts with an empty instance. Owned by the thread
+ * that decides.
  */
 public final class LogReports {
     private final NavigableMap<PartitionId, Map<Integer, ReportLog>> reports = new TreeMap<>();
 
+    private final NavigableMap<PartitionId, CommittedLog> committedLogs = new TreeMap<>();
+
+    public void addCommittedLogs(ControllerRequest.ReportCommittedLogs report) {
+        report.entries()
+                .forEach(entry -> committedLogs.merge(entry.partitionId(), entry.log(), CommittedLog::selectLater));
+    }
+
+    CommittedLog getCommittedLog(PartitionId partitionId) {
+        return committedLogs.getOrDefault(partitionId, CommittedLog.EMPTY);
+    }
+
+    /** Removes all committed offsets, and returns those that are later than the ones in {@code image}. */
+    List<MetadataRecord.CommittedLogEntry> takeCommittedLogs(MetadataImage image) {
+        List<MetadataRecord.CommittedLogEntry> entries = new ArrayList<>();
+        committedLogs.forEach((partitionId, log) -> {
+            if (image.getPartition(partitionId) != null
+                    && log.getEndPosition()
+                                    .compareTo(
+                                            image.getCommittedLog(partitionId).getEndPosition())
+                            > 0) {
+                entries.add(new MetadataRecord.CommittedLogEntry(partitionId, log));
+            }
+        });
+        committedLogs.clear();
+        return entries;
+    }
+
+    /** Returns the reports for one partition, in the order of the broker ids. */
+    Collection<ReportLog> getReports(PartitionId partitionId) {
+        return reports.getOrDefault(partitionId, Map.of()).values();
+    }
+
     void addReport(ReportLog report) {
-        reports.computeIfAbsent(report.partitionId(), _ -> new HashMap<>()).put(report.brokerId(), report);
+        reports.computeIfAbsent(report.partitionId(), _ -> new TreeMap<>()).put(report.brokerId(), report);
     }
 
     @Nullable

@@ -9,8 +9,12 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.ReplicaDirectory;
+import io.tierlog.metadata.TailRecovery;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change of one {@link PartitionState} in progress. It keeps the eligible set consistent with the ISR, and raises each
@@ -32,6 +36,8 @@ final class PartitionChange {
     private boolean fullyUploaded;
     private int resetEpoch;
     private int restoreReportCount;
+    private List<ReplicaDirectory> suspendedDirectories;
+    private @Nullable TailRecovery recovery;
 
     PartitionChange(PartitionId partitionId, Partition partition) {
         this.partitionId = partitionId;
@@ -50,6 +56,8 @@ final class PartitionChange {
         fullyUploaded = state.fullyUploaded();
         resetEpoch = state.resetEpoch();
         restoreReportCount = state.restoreReportCount();
+        suspendedDirectories = state.suspendedDirectories();
+        recovery = state.recovery();
     }
 
     PartitionId getPartitionId() {
@@ -82,6 +90,11 @@ final class PartitionChange {
                 newIsr.size() >= newMinIsrSize ? List.of() : concatenateLists(eligibleReplicas, isr);
         isr = retainIds(replicas, newIsr);
         minIsrSize = newMinIsrSize;
+        suspendedDirectories = newIsr.size() >= newMinIsrSize
+                ? List.of()
+                : suspendedDirectories.stream()
+                        .filter(directory -> replicas.contains(directory.brokerId()))
+                        .toList();
         setEligibleReplicas(removeIds(retainIds(replicas, completeReplicas), isr));
     }
 
@@ -111,6 +124,38 @@ final class PartitionChange {
         setEligibleReplicas(removeIds(eligibleReplicas, List.of(brokerId)));
     }
 
+    /** Makes an eligible broker ineligible until it starts with {@code directory} again. */
+    void suspendEligibility(ReplicaDirectory directory) {
+        if (eligibleReplicas.contains(directory.brokerId())) {
+            removeEligibility(directory.brokerId());
+            suspendedDirectories = Stream.concat(suspendedDirectories.stream(), Stream.of(directory))
+                    .toList();
+        }
+    }
+
+    /** Makes a broker that has started with {@code directory} eligible again, if that directory is suspended. */
+    void resumeEligibility(ReplicaDirectory directory) {
+        if (suspendedDirectories.contains(directory)) {
+            suspendedDirectories = suspendedDirectories.stream()
+                    .filter(other -> !other.equals(directory))
+                    .toList();
+            setEligibleReplicas(retainIds(replicas, concatenateLists(eligibleReplicas, List.of(directory.brokerId()))));
+        }
+    }
+
+    /** Replaces the assignment of a partition that has had no election since the restore. */
+    void replaceRestoredState(PartitionState state) {
+        setLeader(NO_LEADER, false);
+        replicas = state.replicas();
+        addingReplicas = state.addingReplicas();
+        removingReplicas = state.removingReplicas();
+        eligibleReplicas = state.eligibleReplicas();
+        restartedReplicas = state.restartedReplicas();
+        suspendedDirectories = state.suspendedDirectories();
+        minIsrSize = state.minIsrSize();
+        restoreReportCount = state.restoreReportCount();
+    }
+
     /** Elects an ISR member, or, if the ISR is empty, a replica that becomes its only member. */
     void electLeader(int brokerId) {
         if (restoreReportCount > 0) {
@@ -119,6 +164,8 @@ final class PartitionChange {
             setEligibleReplicas(List.of());
         }
         if (isr.isEmpty()) {
+            // A suspended old copy now follows the leader, and is incomplete until it has joined the ISR.
+            suspendedDirectories = List.of();
             setIsr(List.of(brokerId), minIsrSize);
         }
         setLeader(brokerId, false);
@@ -135,9 +182,28 @@ final class PartitionChange {
         resetEpoch = leaderEpoch;
     }
 
+    /** Ends the wait for a complete log. The chosen broker becomes a replica, until the ISR can do without it. */
+    void startRecovery(TailRecovery newRecovery) {
+        discardEligibility();
+        recovery = newRecovery;
+        List<Integer> uploader = List.of(newRecovery.brokerId());
+        if (!replicas.containsAll(uploader)) {
+            setReplicas(
+                    concatenateLists(replicas, uploader),
+                    concatenateLists(addingReplicas, uploader),
+                    concatenateLists(removingReplicas, uploader));
+        }
+        electReadOnlyLeader(newRecovery.brokerId());
+    }
+
     /** Gives up the records above the remote end offset, so that every remaining record is uploaded. */
     void abandonTail() {
-        setEligibleReplicas(List.of());
+        discardEligibility();
+        if (recovery != null) {
+            // A new leader epoch ends the uploads.
+            setLeader(leaderId, readOnly);
+            recovery = null;
+        }
         fullyUploaded = true;
     }
 
@@ -146,7 +212,7 @@ final class PartitionChange {
     }
 
     /**
-     * Sets the assignment. A broker that leaves it leaves the ISR, the eligible set and the leadership too. It deletes its
+     * Sets the assignment. A broker that leaves it leaves the ISR, the eligible set and the leadership too. It may delete its
      * log whenever it learns of that, possibly after it has been assigned again. So a removal starts a leader epoch, and a
      * subscription or log report of that epoch proves that the deletion is past.
      */
@@ -169,8 +235,14 @@ final class PartitionChange {
         leaderEpoch = Math.incrementExact(original.state().leaderEpoch());
     }
 
+    private void discardEligibility() {
+        setEligibleReplicas(List.of());
+        suspendedDirectories = List.of();
+        restoreReportCount = 0;
+    }
+
     private void setEligibleReplicas(List<Integer> brokerIds) {
-        eligibleReplicas = brokerIds.size() < restoreReportCount ? List.of() : brokerIds;
+        eligibleReplicas = brokerIds;
         restartedReplicas = retainIds(eligibleReplicas, restartedReplicas);
     }
 
@@ -189,6 +261,8 @@ final class PartitionChange {
                 readOnly,
                 fullyUploaded,
                 resetEpoch,
-                restoreReportCount);
+                restoreReportCount,
+                suspendedDirectories,
+                recovery);
     }
 }

@@ -7,7 +7,9 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -84,6 +86,26 @@ final class PendingEntry {
                     "Partition %s has no writable leader in leaderEpoch=%d".formatted(partitionId, leaderEpoch));
         }
         return partition;
+    }
+
+    /** Requires the leader that may extend the remote chain: a writable one, or the one that a recovery has chosen. */
+    Partition requireUploader(PartitionId partitionId, int leaderEpoch) {
+        Partition partition = requireLeaderEpoch(partitionId, leaderEpoch);
+        return partition.state().isUploadingForRecovery(partition.state().leaderId())
+                ? partition
+                : requireWritableLeader(partitionId, leaderEpoch);
+    }
+
+    boolean isRegisteredDirectory(ReplicaDirectory directory) {
+        BrokerRegistration broker = image.getBroker(directory.brokerId());
+        return broker != null && broker.directoryId().equals(directory.directoryId());
+    }
+
+    /** Returns the reports of active brokers, from their current processes, since the last writable leader. */
+    List<ReportLog> listReports(PartitionId partitionId) {
+        return inputs.logReports().getReports(partitionId).stream()
+                .filter(report -> isActiveInEpoch(report.brokerId(), report.brokerEpoch()))
+                .toList();
     }
 
     BrokerRegistration requireBroker(int brokerId) {

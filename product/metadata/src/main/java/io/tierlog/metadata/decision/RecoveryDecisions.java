@@ -1,5 +1,8 @@
 package io.tierlog.metadata.decision;
 
+import static io.tierlog.metadata.decision.BrokerIds.removeIds;
+
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -7,20 +10,57 @@ import io.tierlog.metadata.MetadataImage.UnpublishedGap;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.TailRecovery;
+import io.tierlog.metadata.rpc.PartitionCopies;
+import io.tierlog.metadata.rpc.PartitionCopies.LogCopy;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Resumes a partition that has lost every copy of its tail, in two steps. The first records the gap; the second, once a
- * snapshot with the gap is in the bucket, elects. A restore from any snapshot therefore finds every gap that precedes a write.
+ * Resumes a partition of which no log is proven complete, in three steps. The longest reported log is uploaded; the gap is
+ * recorded after it; and once a snapshot with the gap is in the bucket, a leader is elected. A restore from any snapshot
+ * therefore finds every gap that precedes a write.
  */
 final class RecoveryDecisions {
     private final PendingEntry entry;
     private final Elections elections;
+    private final CompletenessChecks checks;
 
-    RecoveryDecisions(PendingEntry entry, Elections elections) {
+    RecoveryDecisions(PendingEntry entry, Elections elections, CompletenessChecks checks) {
         this.entry = entry;
         this.elections = elections;
+        this.checks = checks;
+    }
+
+    PartitionCopies describeCopies(PartitionId partitionId) {
+        Partition partition = entry.requirePartition(partitionId);
+        PartitionState state = partition.state();
+        if (state.hasWritableLeader()) {
+            throw new RequestException(
+                    Errors.ELECTION_NOT_NEEDED,
+                    "Partition %s needs no recovery: broker %d leads it".formatted(partitionId, state.leaderId()));
+        }
+        long remoteEndOffset = partition.remoteLog().endOffset();
+        long committedEndOffset =
+                Math.max(remoteEndOffset, checks.getCommittedLog(partitionId).endOffset());
+        List<LogCopy> copies = entry.listReports(partitionId).stream()
+                .map(report -> new LogCopy(
+                        report.brokerId(), report.position(), Math.max(remoteEndOffset, report.recoverableEndOffset())))
+                // Beyond the committed offset, a later epoch has replaced the records of an earlier one that it lacks.
+                .sorted(Comparator.comparingLong(
+                                (LogCopy copy) -> Math.min(copy.recoverableEndOffset(), committedEndOffset))
+                        .thenComparing(copy -> new LogPosition(copy.position().epoch(), copy.recoverableEndOffset()))
+                        .reversed())
+                .toList();
+        List<Integer> runningReplicas = entry.filterActiveBrokers(state.replicas());
+        return new PartitionCopies(
+                remoteEndOffset,
+                committedEndOffset,
+                copies,
+                removeIds(
+                        runningReplicas, copies.stream().map(LogCopy::brokerId).toList()),
+                removeIds(state.replicas(), runningReplicas));
     }
 
     OffsetRange recoverPartition(PartitionId partitionId) {
@@ -29,14 +69,34 @@ final class RecoveryDecisions {
         if (unpublishedGap != null) {
             return unpublishedGap.offsets();
         }
-        requireLostTail(partitionId, partition.state());
-        long endOffset = partition.remoteLog().endOffset();
-        OffsetRange gap = new OffsetRange(endOffset, Math.addExact(endOffset, PartitionState.OFFSET_CEILING_DISTANCE));
-        entry.addRecord(new MetadataRecord.GapRecorded(partitionId, gap));
-        PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
-        change.abandonTail();
-        elections.completeChange(change);
+        PartitionCopies copies = describeCopies(partitionId);
+        requireLostTail(partitionId, partition.state(), copies);
+        long startOffset = copies.getRecoverableEndOffset();
+        OffsetRange gap =
+                new OffsetRange(startOffset, Math.addExact(startOffset, PartitionState.OFFSET_CEILING_DISTANCE));
+        if (startOffset == copies.remoteEndOffset()) {
+            recordGap(partitionId, gap);
+            return gap;
+        }
+        TailRecovery recovery = new TailRecovery(copies.copies().getFirst().brokerId(), gap);
+        if (!recovery.equals(partition.state().recovery())
+                || !partition.state().isUploadingForRecovery(recovery.brokerId())) {
+            PartitionChange change = new PartitionChange(partitionId, partition);
+            change.startRecovery(recovery);
+            elections.completeChange(change);
+        }
         return gap;
+    }
+
+    /** Records the gap of a recovery in progress, if the remote chain has reached it. */
+    void completeUpload(PartitionId partitionId) {
+        Partition partition = entry.requirePartition(partitionId);
+        TailRecovery recovery = partition.state().recovery();
+        long remoteEndOffset = partition.remoteLog().endOffset();
+        if (recovery != null && remoteEndOffset >= recovery.gap().startOffset()) {
+            recordGap(
+                    partitionId, new OffsetRange(remoteEndOffset, recovery.gap().endOffset()));
+        }
     }
 
     void confirmSnapshot(long snapshotIndex) {
@@ -48,12 +108,14 @@ final class RecoveryDecisions {
         });
     }
 
-    private void requireLostTail(PartitionId partitionId, PartitionState state) {
-        if (state.hasWritableLeader()) {
-            throw new RequestException(
-                    Errors.ELECTION_NOT_NEEDED,
-                    "Partition %s needs no recovery: broker %d leads it".formatted(partitionId, state.leaderId()));
-        }
+    private void recordGap(PartitionId partitionId, OffsetRange gap) {
+        entry.addRecord(new MetadataRecord.GapRecorded(partitionId, gap));
+        PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
+        change.abandonTail();
+        elections.completeChange(change);
+    }
+
+    private void requireLostTail(PartitionId partitionId, PartitionState state, PartitionCopies copies) {
         if (state.fullyUploaded()) {
             throw new RequestException(
                     Errors.ELECTION_NOT_NEEDED,
@@ -61,17 +123,23 @@ final class RecoveryDecisions {
                             .formatted(partitionId, state.replicas()));
         }
         List<Integer> runningReplicas = entry.filterActiveBrokers(state.eligibleReplicas());
-        if (!runningReplicas.isEmpty()) {
+        if (!state.readOnly() && !runningReplicas.isEmpty()) {
             throw new RequestException(
                     Errors.ELECTION_NOT_NEEDED,
-                    "Recovery of partition %s would discard the records that the running brokers %s hold. It resumes when brokers %s have reported their logs; start a broker whose disk is lost with an empty data directory"
-                            .formatted(partitionId, runningReplicas, state.eligibleReplicas()));
+                    "Partition %s resumes without a gap when the stopped brokers have reported their logs (eligible replicas %s, of which %s run). If they stay down it becomes read-only, and can then be recovered"
+                            .formatted(partitionId, state.eligibleReplicas(), runningReplicas));
         }
         if (entry.filterActiveBrokers(state.replicas()).isEmpty()) {
             throw new RequestException(
                     Errors.BROKER_NOT_AVAILABLE,
                     "Cannot recover partition %s: none of the brokers %s is running; start one, or reassign the partition"
                             .formatted(partitionId, state.replicas()));
+        }
+        if (!copies.pendingBrokerIds().isEmpty()) {
+            throw new RequestException(
+                    Errors.REPLICA_NOT_AVAILABLE,
+                    "Cannot recover partition %s yet: the running brokers %s have not reported their logs; try again"
+                            .formatted(partitionId, copies.pendingBrokerIds()));
         }
     }
 }

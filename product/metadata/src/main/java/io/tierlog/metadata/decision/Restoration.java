@@ -9,7 +9,10 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +29,7 @@ public final class Restoration {
     private static final int PRODUCER_ID_COUNTER_BITS = 48;
 
     /** Matches no process, so that every broker registers again. */
-    private static final UUID NO_START_ID = new UUID(0, 0);
+    static final UUID NO_START_ID = new UUID(0, 0);
 
     private Restoration() {}
 
@@ -35,7 +38,8 @@ public final class Restoration {
      * restarted. Open uploads are dropped, since their objects may have been committed since. Deletion is off.
      *
      * @param foundSegments segment objects from the bucket, in any order; those that continue a chain extend it, and
-     *     the others become {@link RemoteLog#detachedSegments}
+     *     the others become {@link RemoteLog#detachedSegments}. Those of unknown partitions are kept until a broker names
+     *     their partition
      */
     public static MetadataImage createFirstImage(
             MetadataImage snapshot, int generation, Map<PartitionId, List<RemoteSegment>> foundSegments) {
@@ -58,14 +62,26 @@ public final class Restoration {
                 (long) generation << PRODUCER_ID_COUNTER_BITS,
                 snapshot.deletionQueue().restoreQueue(),
                 TreePMap.empty(),
-                snapshot.accessControl());
+                snapshot.accessControl(),
+                snapshot.committedLogs(),
+                new RestoreState(
+                        snapshot.generation(),
+                        snapshot.position().index(),
+                        RestoreState.listDirectories(snapshot.brokers().values()),
+                        List.of(),
+                        new TreeMap<>(foundSegments)
+                                .entrySet().stream()
+                                        .filter(found -> snapshot.getPartition(found.getKey()) == null)
+                                        .map(found ->
+                                                new RestoreState.PartitionSegments(found.getKey(), found.getValue()))
+                                        .toList()));
         for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
-            image = extendChain(image, found.getKey(), found.getValue());
+            image = image.applyEntry(image.position(), selectContinuation(image, found.getKey(), found.getValue()));
         }
         return image;
     }
 
-    private static BrokerRegistration restoreBroker(BrokerRegistration broker) {
+    static BrokerRegistration restoreBroker(BrokerRegistration broker) {
         return new BrokerRegistration(
                 broker.brokerId(),
                 broker.brokerEpoch(),
@@ -81,36 +97,16 @@ public final class Restoration {
 
     private static Topic restoreTopic(Topic topic, int generation) {
         List<Partition> partitions = topic.partitions().stream()
-                .map(partition -> restorePartition(partition, generation))
+                .map(partition -> restorePartition(partition, topic.config(), generation))
                 .toList();
         return new Topic(topic.topicId(), topic.name(), topic.config(), partitions);
     }
 
-    private static Partition restorePartition(Partition partition, int generation) {
-        PartitionState state = partition.state();
+    private static Partition restorePartition(Partition partition, TopicConfig config, int generation) {
         RemoteLog log = partition.remoteLog();
-        int replicaCount = state.replicas().size();
-        // Any reportCount replicas include one of the copies of each committed record.
-        int reportCount = Math.max(replicaCount - countGuaranteedCopies(state) + 1, Math.min(2, replicaCount));
-        List<Integer> eligibleReplicas = reportCount > replicaCount ? List.of() : state.replicas();
-        // The leader may have withdrawn fullyUploaded and accepted writes after the snapshot.
-        boolean fullyUploaded = false;
         return new Partition(
-                new PartitionState(
-                        state.replicas(),
-                        List.of(),
-                        eligibleReplicas,
-                        eligibleReplicas,
-                        state.addingReplicas(),
-                        state.removingReplicas(),
-                        PartitionState.NO_LEADER,
-                        PartitionState.getFirstLeaderEpoch(generation),
-                        state.partitionEpoch() + 1,
-                        state.minIsrSize(),
-                        false,
-                        fullyUploaded,
-                        state.resetEpoch(),
-                        reportCount),
+                restoreState(
+                        partition.state(), config, generation, partition.state().fullyUploaded()),
                 new RemoteLog(
                         log.logStartOffset(),
                         log.endOffset(),
@@ -122,38 +118,69 @@ public final class Restoration {
     }
 
     /**
-     * Returns the least number of replicas that hold a committed record that is not uploaded. A record is committed on
+     * Returns {@code state} without a leader, and with the number of reports that its first election needs.
+     *
+     * @param wasFullyUploaded the restored remote chain has every record that was committed at the time of {@code state}
+     */
+    static PartitionState restoreState(
+            PartitionState state, TopicConfig config, int generation, boolean wasFullyUploaded) {
+        int replicaCount = state.replicas().size();
+        // The leader may have applied a lowered setting since.
+        int minIsrSize = Math.min(state.minIsrSize(), config.minIsrSize());
+        int copyCount = wasFullyUploaded ? minIsrSize : Math.clamp(countCompleteReplicas(state), 0, minIsrSize);
+        // Any reportCount replicas include one of the copies of each committed record.
+        int reportCount = Math.max(replicaCount - copyCount + 1, Math.min(2, replicaCount));
+        List<Integer> eligibleReplicas = reportCount > replicaCount ? List.of() : state.replicas();
+        // The leader may have withdrawn fullyUploaded and accepted writes after the snapshot.
+        boolean fullyUploaded = false;
+        return new PartitionState(
+                state.replicas(),
+                List.of(),
+                eligibleReplicas,
+                eligibleReplicas,
+                state.addingReplicas(),
+                state.removingReplicas(),
+                PartitionState.NO_LEADER,
+                PartitionState.getFirstLeaderEpoch(generation),
+                state.partitionEpoch() + 1,
+                minIsrSize,
+                false,
+                fullyUploaded,
+                state.resetEpoch(),
+                reportCount,
+                List.of(),
+                null);
+    }
+
+    /**
+     * Returns the least number of replicas that hold every committed record. A record is committed on
      * {@code minIsrSize} replicas, but those that were erased or damaged before the snapshot may not have copied it again.
      */
-    private static int countGuaranteedCopies(PartitionState state) {
-        if (state.fullyUploaded()) {
-            return state.minIsrSize();
-        }
-        int completeReplicaCount = state.restoreReportCount() == 0
+    private static int countCompleteReplicas(PartitionState state) {
+        return state.restoreReportCount() == 0
                 ? state.isr().size() + state.eligibleReplicas().size()
                 : state.eligibleReplicas().size() - state.restoreReportCount() + 1;
-        return Math.clamp(completeReplicaCount, 0, state.minIsrSize());
     }
 
     /** Only committed records are uploaded, so any copy of a segment is right. The latest is least likely to be aborted. */
-    private static MetadataImage extendChain(
+    static List<MetadataRecord> selectContinuation(
             MetadataImage initialImage, PartitionId partitionId, List<RemoteSegment> segments) {
         Comparator<RemoteSegment> order = Comparator.comparingLong(RemoteSegment::startOffset)
                 .thenComparingInt(segment -> -segment.uploaderEpoch())
                 .thenComparing(RemoteSegment::segmentId);
         MetadataImage image = initialImage;
+        List<MetadataRecord> records = new ArrayList<>();
         for (RemoteSegment segment : segments.stream().sorted(order).toList()) {
             Partition partition = image.getPartition(partitionId);
             if (partition != null && UploadDecisions.continuesChain(partition.remoteLog(), segment)) {
-                image = image.applyEntry(
-                        image.position(),
-                        List.of(new MetadataRecord.SegmentCommitted(
-                                partitionId, segment.withCommitTime(image.clusterTimeMs()))));
+                records.add(new MetadataRecord.SegmentCommitted(
+                        partitionId, segment.withCommitTime(image.clusterTimeMs())));
+                image = image.applyEntry(image.position(), List.of(records.getLast()));
             }
         }
-        return image.getPartition(partitionId) == null
-                ? image
-                : image.applyEntry(
-                        image.position(), List.of(new MetadataRecord.SegmentsDetached(partitionId, segments)));
+        if (image.getPartition(partitionId) != null) {
+            records.add(new MetadataRecord.SegmentsDetached(partitionId, segments));
+        }
+        return records;
     }
 }

@@ -211,7 +211,9 @@ final class TopicDecisions {
                 false,
                 false,
                 LogPosition.NO_EPOCH,
-                0);
+                0,
+                List.of(),
+                null);
     }
 
     /** Returns an unused id. Kafka reserves ids with zero high bits, and its tools read a leading dash as an option. */

@@ -31,7 +31,7 @@ final class UploadDecisions {
     void beginUpload(PartitionId partitionId, OpenUpload upload) {
         boolean isSegment = upload.kind() == OpenUpload.Kind.SEGMENT;
         RemoteLog log = (isSegment
-                        ? entry.requireWritableLeader(partitionId, upload.uploaderEpoch())
+                        ? entry.requireUploader(partitionId, upload.uploaderEpoch())
                         : entry.requireLeaderEpoch(partitionId, upload.uploaderEpoch()))
                 .remoteLog();
         List<OpenUpload> knownUploads = Stream.of(
@@ -82,7 +82,7 @@ final class UploadDecisions {
         if (log.segments().stream().anyMatch(known -> known.equals(segment.withCommitTime(known.commitTimeMs())))) {
             return;
         }
-        entry.requireWritableLeader(partitionId, segment.uploaderEpoch());
+        entry.requireUploader(partitionId, segment.uploaderEpoch());
         long firstRecentOffset = log.segments().isEmpty()
                 ? log.endOffset()
                 : log.segments().getFirst().startOffset();

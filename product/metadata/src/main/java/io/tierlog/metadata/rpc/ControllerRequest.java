@@ -3,6 +3,7 @@ package io.tierlog.metadata.rpc;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
@@ -55,9 +56,30 @@ public sealed interface ControllerRequest<R> {
     /**
      * The synced end of a replica that has seen {@code leaderEpoch} without a writable leader, and so has stopped
      * following. Reports are input to an election and are not stored; the replica repeats them while the state lasts.
+     * A broker also reports a log that the assignment does not give it.
+     *
+     * @param recoverableEndOffset the exclusive end of the intact records that continue the remote chain and do not
+     *     contradict the {@link io.tierlog.metadata.CommittedLog}
+     * @param damaged a segment above the remote end offset is damaged
      */
-    record ReportLog(PartitionId partitionId, int leaderEpoch, int brokerId, long brokerEpoch, LogPosition position)
+    record ReportLog(
+            PartitionId partitionId,
+            int leaderEpoch,
+            int brokerId,
+            long brokerEpoch,
+            LogPosition position,
+            long recoverableEndOffset,
+            boolean damaged)
             implements ControllerRequest<Done> {}
+
+    /**
+     * The high watermarks of one shard's leaders. The controller answers at once and records them with its next tick, so a
+     * leader repeats its report until an image has it.
+     */
+    record ReportCommittedLogs(List<MetadataRecord.CommittedLogEntry> entries) implements ControllerRequest<Done> {}
+
+    /** Changes nothing. Rejected if the partition has a writable leader. */
+    record DescribeCopies(PartitionId partitionId) implements ControllerRequest<PartitionCopies> {}
 
     /** Records an object before it is written. Idempotent; rejected unless {@code uploaderEpoch} is the leader epoch. */
     record BeginUpload(PartitionId partitionId, OpenUpload upload) implements ControllerRequest<Done> {}
@@ -151,7 +173,8 @@ public sealed interface ControllerRequest<R> {
 
     /**
      * Resumes a read-only partition above every offset that it may have assigned, and returns the skipped offsets. The
-     * election follows once a snapshot with the gap is in the bucket; until then, a repetition returns the same gap.
+     * longest reported log is uploaded first, and until then a repetition chooses again. The election follows once a
+     * snapshot with the gap is in the bucket; until then, a repetition returns the same gap.
      */
     record RecoverPartition(PartitionId partitionId) implements ControllerRequest<OffsetRange> {}
 

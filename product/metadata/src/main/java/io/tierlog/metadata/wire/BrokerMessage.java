@@ -1,5 +1,6 @@
 package io.tierlog.metadata.wire;
 
+import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.UUID;
@@ -35,8 +36,13 @@ public sealed interface BrokerMessage {
     /**
      * Replaces the registration with {@code previousBrokerEpoch} (-1 for none). It is ignored if that is not the current
      * one, so that the delayed message of a dead process cannot replace its successor.
+     *
+     * @param assignments set if {@link AssignmentSnapshot#isMissingFrom} holds for the broker's image
      */
-    record Register(BrokerStart start, long previousBrokerEpoch) implements BrokerMessage {}
+    record Register(
+            BrokerStart start,
+            long previousBrokerEpoch,
+            @Nullable AssignmentSnapshot assignments) implements BrokerMessage {}
 
     record Request(long requestId, ControllerRequest<?> request) implements BrokerMessage {}
 }

@@ -15,8 +15,10 @@ import java.util.List;
 public record LogEntry(long term, long leadershipId, long baseIndex, long wallClockMs, List<MetadataRecord> records) {
     public static final long UNKNOWN_WALL_CLOCK = -1;
 
-    /** Returns whether the entry changes more than the cluster time. */
+    /** Returns whether the entry changes more than the cluster time and the committed offsets. */
     public boolean hasDecisions() {
-        return !records.stream().allMatch(MetadataRecord.ClusterTimeAdvanced.class::isInstance);
+        return !records.stream()
+                .allMatch(record -> record instanceof MetadataRecord.ClusterTimeAdvanced
+                        || record instanceof MetadataRecord.CommittedLogsAdvanced);
     }
 }

@@ -152,12 +152,19 @@ class ElectionPropertyTest {
         }
 
         private void uploadCommittedRecords(long startOffset) {
+            uploadSegment(
+                    startOffset,
+                    committedRecords.lastKey() + 1,
+                    committedRecords.lastEntry().getValue().epoch());
+        }
+
+        private void uploadSegment(long startOffset, long endOffset, int dataEpoch) {
             RemoteSegment segment = new RemoteSegment(
                     cluster.createId(),
                     getState().leaderEpoch(),
                     startOffset,
-                    committedRecords.lastKey() + 1,
-                    committedRecords.lastEntry().getValue().epoch(),
+                    endOffset,
+                    dataEpoch,
                     100,
                     0,
                     0,
@@ -198,15 +205,33 @@ class ElectionPropertyTest {
                 default -> sendOptionalRequest(new ReassignPartition(partition, null));
             }
             brokerIds.stream()
-                    .filter(brokerId -> !getState().replicas().contains(brokerId))
+                    .filter(brokerId -> getState().hasWritableLeader()
+                            && !getState().replicas().contains(brokerId))
                     .forEach(logs::remove);
         }
 
         private void recoverPartition() {
-            sendOptionalRequest(new RecoverPartition(partition))
-                    .ifPresent(gap -> committedRecords
-                            .subMap(gap.startOffset(), gap.endOffset())
-                            .clear());
+            for (int brokerId : getState().replicas()) {
+                reportLog(brokerId);
+            }
+            sendOptionalRequest(new RecoverPartition(partition)).ifPresent(gap -> {
+                if (getState().recovery() != null) {
+                    uploadRecoveredLog(getLog(getState().leaderId()));
+                }
+                committedRecords.subMap(gap.startOffset(), gap.endOffset()).clear();
+            });
+        }
+
+        private void uploadRecoveredLog(ModelLog log) {
+            long startOffset = cluster.getRemoteLog(partition).endOffset();
+            uploadSegment(
+                    startOffset,
+                    log.endOffset(),
+                    Math.max(
+                            log.epoch(),
+                            cluster.getRemoteLog(partition).getEndPosition().epoch()));
+            assertThat(cluster.getRemoteLog(partition).gaps().getLast().startOffset())
+                    .isEqualTo(log.endOffset());
         }
 
         private <R> Optional<R> sendOptionalRequest(ControllerRequest<R> request) {

@@ -101,10 +101,11 @@ class ElectionTest {
         assertRefused(
                 Errors.FENCED_LEADER_EPOCH,
                 () -> cluster.sendRequest(
-                        new ReportLog(partition, 0, 2, cluster.getBrokerEpoch(2), LogPosition.EMPTY)));
+                        new ReportLog(partition, 0, 2, cluster.getBrokerEpoch(2), LogPosition.EMPTY, 0, false)));
         assertRefused(
                 Errors.STALE_BROKER_EPOCH,
-                () -> cluster.sendRequest(new ReportLog(partition, getState().leaderEpoch(), 2, 1, LogPosition.EMPTY)));
+                () -> cluster.sendRequest(
+                        new ReportLog(partition, getState().leaderEpoch(), 2, 1, LogPosition.EMPTY, 0, false)));
     }
 
     @Test
@@ -161,6 +162,7 @@ class ElectionTest {
         cluster.uploadSegment(partition, 100);
         assertRefused(Errors.ELECTION_NOT_NEEDED, () -> cluster.sendRequest(new RecoverPartition(partition)));
         cluster.eraseBrokers(1, 2, 3);
+        cluster.reportEmptyLogs(partition, 1, 2, 3);
         OffsetRange gap = cluster.sendRequest(new RecoverPartition(partition));
         long gapIndex = cluster.image.position().index();
         assertThat(gap).isEqualTo(new OffsetRange(100, 100 + (1L << 40)));

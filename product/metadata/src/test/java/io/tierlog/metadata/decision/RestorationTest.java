@@ -47,6 +47,7 @@ class RestorationTest {
     @Test
     void electsFromTwoReportsIfTheSnapshotHasNoTail() {
         eraseAllBrokers();
+        cluster.reportEmptyLogs(partition, 1, 2, 3);
         long gapEndOffset = cluster.sendRequest(new RecoverPartition(partition)).endOffset();
         int nextEpoch = getState().leaderEpoch() + 1;
 

@@ -193,7 +193,15 @@ final class TestCluster {
                 getState(partitionId).leaderEpoch(),
                 brokerId,
                 getBrokerEpoch(brokerId),
-                new LogPosition(epoch, endOffset)));
+                new LogPosition(epoch, endOffset),
+                endOffset,
+                false));
+    }
+
+    void reportEmptyLogs(PartitionId partitionId, int... brokerIds) {
+        for (int brokerId : brokerIds) {
+            reportLog(partitionId, brokerId, LogPosition.NO_EPOCH, 0);
+        }
     }
 
     RemoteSegment createSegment(PartitionId partitionId, long startOffset, long endOffset) {

@@ -7,8 +7,10 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.replication.copies.CommittedLogReporter;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.Pacing;
+import io.tierlog.replication.protocol.StoredAssignments;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.LocalLog;
 import java.util.ArrayDeque;
@@ -31,6 +33,8 @@ public final class PartitionLeader implements Leadership {
     private final int leaderEpoch;
     private final CommitState commitState;
     private final LeaderRequests requests;
+    private final CommittedLogReporter committedLogReporter;
+    private final StoredAssignments storedAssignments;
     private final Pacing pacing;
     private final ProbeCounter probes;
     private final TickQueue ticks;
@@ -57,6 +61,7 @@ public final class PartitionLeader implements Leadership {
             Partition partition,
             ClusterView cluster,
             LeaderRequests requests,
+            CommittedLogReporter committedLogReporter,
             Pacing pacing,
             ProbeCounter probes,
             TickQueue ticks,
@@ -75,6 +80,8 @@ public final class PartitionLeader implements Leadership {
                 state.getEffectiveMinIsrSize(topic.config()),
                 remoteEndOffset);
         this.requests = requests;
+        this.committedLogReporter = committedLogReporter;
+        this.storedAssignments = cluster.getStoredAssignments();
         this.pacing = pacing;
         this.probes = probes;
         this.ticks = ticks;
@@ -170,6 +177,7 @@ public final class PartitionLeader implements Leadership {
         log.appendEpochMarker(leaderEpoch);
         // Only committed records are uploaded, and a restart may have left the high watermark below them.
         log.advanceHighWatermark(remoteEndOffset);
+        awaitStoredAssignment();
         requestTick();
     }
 
@@ -203,13 +211,14 @@ public final class PartitionLeader implements Leadership {
         proposeChanges();
         advanceHighWatermark();
         completeConfirmations();
+        awaitStoredAssignment();
         requestTick();
     }
 
-    /** Returns the progress of an assigned follower, or null for any other broker. */
+    /** Returns the progress of a follower that the current and the stored assignment name, or null for any other broker. */
     @Nullable
     FollowerProgress findFollower(int brokerId) {
-        return commitState.findFollower(brokerId);
+        return isStoredReplica(brokerId) ? commitState.findFollower(brokerId) : null;
     }
 
     void onSubscribed(FollowerProgress follower, LogPosition syncedPosition) {
@@ -260,6 +269,8 @@ public final class PartitionLeader implements Leadership {
     /** Moves the high watermark to the lowest offset that the leader and every required follower have synced. */
     public void advanceHighWatermark() {
         long offset = stopped
+                        || !(isEpochMarkerCommitted()
+                                || isStoredReplica(commitState.getState().leaderId()))
                 ? CommitState.NO_COMMIT
                 : commitState.advanceHighWatermark(log.getSyncedPosition(), log.getHighWatermark());
         if (offset == CommitState.NO_COMMIT) {
@@ -294,6 +305,23 @@ public final class PartitionLeader implements Leadership {
         }
     }
 
+    private boolean isStoredReplica(int brokerId) {
+        return storedAssignments.containsReplica(log.getPartitionId(), brokerId);
+    }
+
+    /** Resumes the subscriptions and the commits that wait until this broker has stored the partition's assignment. */
+    private void awaitStoredAssignment() {
+        if (!commitState.getState().replicas().stream().allMatch(this::isStoredReplica)) {
+            storedAssignments.runAfterWrite(log.getPartitionId(), () -> {
+                if (!stopped) {
+                    subscriptionSource.accept(this);
+                    advanceHighWatermark();
+                    awaitStoredAssignment();
+                }
+            });
+        }
+    }
+
     private void onTick() {
         tickRequested = false;
         if (stopped) {
@@ -309,6 +337,9 @@ public final class PartitionLeader implements Leadership {
         }
         proposeChanges();
         advanceHighWatermark();
+        if (isEpochMarkerCommitted()) {
+            committedLogReporter.recordCommit(log);
+        }
         boolean commitPending = !isEpochMarkerCommitted() || log.getHighWatermark() < log.getEndOffset();
         stalledTicks = commitPending && hasMinimumIsr() ? stalledTicks + 1 : 0;
         // A leader that has resigned serves until an image shows another epoch, and resigns again if the stall lasts.

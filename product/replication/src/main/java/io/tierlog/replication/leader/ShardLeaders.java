@@ -10,6 +10,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.replication.copies.CommittedLogReporter;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.FrameCompressor;
 import io.tierlog.replication.protocol.Pacing;
@@ -36,6 +37,7 @@ public final class ShardLeaders {
     private final @Nullable ZstdCodec crossRackCodec;
     private final Function<PartitionId, @Nullable PartitionLeader> leaderLookup;
     private final LeaderRequests requests;
+    private final CommittedLogReporter committedLogReporter;
     private final ProbeCounter probes = new ProbeCounter();
     private final TickQueue ticks = new TickQueue();
     private final List<LeaderStream> streams = new ArrayList<>();
@@ -62,6 +64,7 @@ public final class ShardLeaders {
         this.crossRackCodec = crossRackCodec;
         this.leaderLookup = leaderLookup;
         this.requests = new LeaderRequests(loop, controller, environment.metrics());
+        this.committedLogReporter = new CommittedLogReporter(controller);
         this.lastFlushNanos = environment.clock().getMonotonicNanos();
     }
 
@@ -73,6 +76,7 @@ public final class ShardLeaders {
                 partition,
                 cluster,
                 requests,
+                committedLogReporter,
                 pacing,
                 probes,
                 ticks,
@@ -103,6 +107,7 @@ public final class ShardLeaders {
         requests.onTick();
         List.copyOf(streams).forEach(LeaderStream::onTick);
         ticks.runTasks();
+        committedLogReporter.onTick(cluster.getImage());
     }
 
     private void flushStreams() {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** This broker's identity and the image that one shard has applied. Owned by the shard's event loop. */
 public final class ClusterView {
     private final int brokerId;
+    private final StoredAssignments storedAssignments = new StoredAssignments();
     private @Nullable MetadataImage image;
     private long brokerEpoch;
 
@@ -32,6 +33,14 @@ public final class ClusterView {
     /** Returns false until the broker has registered. */
     public boolean hasImage() {
         return image != null;
+    }
+
+    public MetadataImage getImage() {
+        return Objects.requireNonNull(image);
+    }
+
+    public StoredAssignments getStoredAssignments() {
+        return storedAssignments;
     }
 
     public UUID getClusterId() {

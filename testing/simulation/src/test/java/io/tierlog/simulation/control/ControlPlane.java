@@ -121,7 +121,7 @@ final class ControlPlane {
                 new Endpoint(node.getName(), 2),
                 null,
                 1);
-        broker.client = new MetadataClient(environment, config, broker::recordImage);
+        broker.client = new MetadataClient(environment, config, broker::recordImage, _ -> {});
         broker.client.start();
         return broker;
     }

@@ -1,0 +1,153 @@
+package io.tierlog.broker.control;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.AssignmentSnapshot;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.codec.MetadataCodec;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores an {@link AssignmentSnapshot} whenever an assignment or a topic of this broker changes. Writes are asynchronous,
+ * and changes during a write share the next one. Owned by the metadata client's loop.
+ */
+final class AssignmentFile {
+    private static final Logger LOG = LoggerFactory.getLogger(AssignmentFile.class);
+    private static final BlobFormat FORMAT = new BlobFormat("Assignments", 0x544C4153, 1);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+    private final Disk disk;
+    private final Worker worker;
+    private final EventLoop loop;
+    private final Path path;
+    private final int brokerId;
+    private final Consumer<Map<PartitionId, List<Integer>>> writeListener;
+    private @Nullable MetadataImage latestImage;
+    private @Nullable AssignmentSnapshot initialSnapshot;
+    private boolean changed;
+    private boolean writing;
+
+    /** {@code writeListener} receives the replicas of this broker's partitions whenever they are known to be durable. */
+    AssignmentFile(
+            Disk disk,
+            Worker worker,
+            EventLoop loop,
+            Path dataDirectory,
+            int brokerId,
+            Consumer<Map<PartitionId, List<Integer>>> writeListener) {
+        this.disk = disk;
+        this.worker = worker;
+        this.loop = loop;
+        this.path = dataDirectory.resolve("assignments");
+        this.brokerId = brokerId;
+        this.writeListener = writeListener;
+    }
+
+    /** Reads the file, and then runs {@code onRead}. A missing or damaged file counts as no snapshot. */
+    void readSnapshot(Runnable onRead, Consumer<Throwable> onFailure) {
+        loop.handleCompletion(
+                worker.submit(this::readFile),
+                snapshot -> {
+                    initialSnapshot = snapshot.orElse(null);
+                    snapshot.ifPresent(stored -> writeListener.accept(stored.findPartitions(brokerId)));
+                    onRead.run();
+                },
+                onFailure);
+    }
+
+    /** Returns the snapshot that the directory had at start-up, if {@code image} was restored from older metadata. */
+    @Nullable
+    AssignmentSnapshot findMissingSnapshot(MetadataImage image) {
+        return initialSnapshot != null && initialSnapshot.isMissingFrom(image) ? initialSnapshot : null;
+    }
+
+    /** Passes each image that has this start's registration. */
+    void updateImage(MetadataImage image) {
+        changed = changed || latestImage == null || hasOwnChange(latestImage, image);
+        latestImage = image;
+        initialSnapshot = null;
+        if (changed && !writing) {
+            writeLatestImage();
+        }
+    }
+
+    private Optional<AssignmentSnapshot> readFile() throws IOException {
+        try {
+            return Optional.of(MetadataCodec.decodeValue(
+                    FORMAT.decode(disk.readFile(path), path).payload(), AssignmentSnapshot.class));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (CorruptDataException e) {
+            LOG.warn("{}; the broker continues without it", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private void writeLatestImage() {
+        MetadataImage image = Objects.requireNonNull(latestImage);
+        changed = false;
+        writing = true;
+        loop.handleCompletion(
+                worker.submit(() -> {
+                    AssignmentSnapshot snapshot = AssignmentSnapshot.fromImage(image);
+                    disk.replaceFile(path, FORMAT.encode(MetadataCodec.encodeValue(snapshot)));
+                    return snapshot.findPartitions(brokerId);
+                }),
+                storedReplicas -> {
+                    writing = false;
+                    writeListener.accept(storedReplicas);
+                    if (changed) {
+                        writeLatestImage();
+                    }
+                },
+                failure -> {
+                    LOG.error(
+                            "Cannot write {}; new replicas wait until a retry succeeds: {}", path, failure.toString());
+                    loop.schedule(RETRY_INTERVAL, this::writeLatestImage);
+                });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
+    private boolean hasOwnChange(MetadataImage previousImage, MetadataImage image) {
+        return previousImage.topics() != image.topics()
+                && image.topics().values().stream().anyMatch(topic -> {
+                    Topic previousTopic = previousImage.getTopic(topic.topicId());
+                    return topic != previousTopic && hasOwnChange(previousTopic, topic);
+                });
+    }
+
+    private boolean hasOwnChange(@Nullable Topic previousTopic, Topic topic) {
+        List<Partition> previousPartitions =
+                previousTopic != null && previousTopic.config().equals(topic.config())
+                        ? previousTopic.partitions()
+                        : List.of();
+        for (int index : topic.listChangedIndexes(previousPartitions)) {
+            List<Integer> replicas = topic.partitions().get(index).state().replicas();
+            List<Integer> previousReplicas = index < previousPartitions.size()
+                    ? previousPartitions.get(index).state().replicas()
+                    : List.of();
+            if (!replicas.equals(previousReplicas)
+                    && (replicas.contains(brokerId) || previousReplicas.contains(brokerId))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

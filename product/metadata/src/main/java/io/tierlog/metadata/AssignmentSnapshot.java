@@ -1,0 +1,58 @@
+package io.tierlog.metadata;
+
+import io.tierlog.common.PartitionId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * The brokers, topics and partition states of the image at {@code index} of {@code generation}. A broker stores it
+ * beside its logs, so that a restore from an older snapshot learns where the records are.
+ */
+public record AssignmentSnapshot(
+        UUID clusterId, int generation, long index, List<BrokerRegistration> brokers, List<TopicAssignment> topics) {
+    /** One topic with its partitions in index order. */
+    public record TopicAssignment(UUID topicId, String name, TopicConfig config, List<PartitionState> partitions) {}
+
+    public static AssignmentSnapshot fromImage(MetadataImage image) {
+        return new AssignmentSnapshot(
+                image.clusterId(),
+                image.generation(),
+                image.position().index(),
+                List.copyOf(image.brokers().values()),
+                image.topics().values().stream()
+                        .map(topic -> new TopicAssignment(
+                                topic.topicId(),
+                                topic.name(),
+                                topic.config(),
+                                topic.partitions().stream()
+                                        .map(Partition::state)
+                                        .toList()))
+                        .toList());
+    }
+
+    /** Returns the replicas of each partition that has one on {@code brokerId}. */
+    public Map<PartitionId, List<Integer>> findPartitions(int brokerId) {
+        Map<PartitionId, List<Integer>> partitions = new HashMap<>();
+        for (TopicAssignment topic : topics) {
+            for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
+                List<Integer> replicas = topic.partitions().get(partitionIndex).replicas();
+                if (replicas.contains(brokerId)) {
+                    partitions.put(new PartitionId(topic.topicId(), partitionIndex), replicas);
+                }
+            }
+        }
+        return partitions;
+    }
+
+    /** Returns whether {@code image} was restored from metadata that is older than this snapshot. */
+    public boolean isMissingFrom(MetadataImage image) {
+        RestoreState restore = image.restoreState();
+        return restore != null
+                && clusterId.equals(image.clusterId())
+                && generation < image.generation()
+                && (generation > restore.generation()
+                        || (generation == restore.generation() && index > restore.index()));
+    }
+}

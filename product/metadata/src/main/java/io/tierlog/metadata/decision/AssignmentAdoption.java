@@ -1,0 +1,114 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.AssignmentSnapshot;
+import io.tierlog.metadata.AssignmentSnapshot.TopicAssignment;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReplicaDirectory;
+import io.tierlog.metadata.RestoreState;
+import io.tierlog.metadata.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Adds to a restored image what a broker's {@link AssignmentSnapshot} knows beyond it: brokers, topics, partitions and
+ * moved replicas. A partition that has had an election or a recovery since the restore keeps its state.
+ */
+final class AssignmentAdoption {
+    private static final int MAX_RENAMED_PREFIX_LENGTH = 200;
+
+    private final PendingEntry entry;
+    private final Elections elections;
+
+    AssignmentAdoption(PendingEntry entry, Elections elections) {
+        this.entry = entry;
+        this.elections = elections;
+    }
+
+    void adoptAssignments(AssignmentSnapshot snapshot) {
+        RestoreState restore = entry.getImage().restoreState();
+        if (restore == null || !snapshot.isMissingFrom(entry.getImage())) {
+            return;
+        }
+        for (BrokerRegistration broker : snapshot.brokers()) {
+            if (entry.getImage().getBroker(broker.brokerId()) == null) {
+                entry.addRecord(new MetadataRecord.BrokerChanged(Restoration.restoreBroker(broker)));
+            }
+        }
+        Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
+        snapshot.topics().forEach(topic -> adoptTopic(topic, changedStates));
+        for (RestoreState.PartitionSegments unclaimed : restore.unclaimedSegments()) {
+            Restoration.selectContinuation(entry.getImage(), unclaimed.partitionId(), unclaimed.segments())
+                    .forEach(entry::addRecord);
+        }
+        List<ReplicaDirectory> directories = RestoreState.listDirectories(snapshot.brokers());
+        entry.addRecord(new MetadataRecord.AssignmentsAdopted(snapshot.generation(), snapshot.index(), directories));
+        changedStates.forEach((partitionId, state) -> {
+            PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
+            change.replaceRestoredState(state);
+            restore.damagedBrokerIds().forEach(change::removeEligibility);
+            directories.stream()
+                    .filter(directory -> !entry.isRegisteredDirectory(directory))
+                    .forEach(change::suspendEligibility);
+            elections.completeChange(change);
+        });
+    }
+
+    /** Creates what is missing of {@code assignment}, and adds the states that must be replaced to {@code changedStates}. */
+    private void adoptTopic(TopicAssignment assignment, Map<PartitionId, PartitionState> changedStates) {
+        UUID topicId = assignment.topicId();
+        if (entry.getImage().getTopic(topicId) == null) {
+            entry.addRecord(new MetadataRecord.TopicChanged(topicId, claimName(assignment), assignment.config()));
+        }
+        List<Partition> knownPartitions = entry.requireTopic(topicId).partitions();
+        List<PartitionState> addedStates = new ArrayList<>();
+        for (int index = 0; index < assignment.partitions().size(); index++) {
+            PartitionState state = Restoration.restoreState(
+                    assignment.partitions().get(index),
+                    assignment.config(),
+                    entry.getImage().generation(),
+                    false);
+            if (index >= knownPartitions.size()) {
+                addedStates.add(state);
+            }
+            if (index >= knownPartitions.size()
+                    || isOutdated(knownPartitions.get(index).state(), state)) {
+                changedStates.put(new PartitionId(topicId, index), state);
+            }
+        }
+        if (!addedStates.isEmpty()) {
+            entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, addedStates));
+        }
+    }
+
+    private static boolean isOutdated(PartitionState knownState, PartitionState laterState) {
+        return knownState.restoreReportCount() > 0
+                && (!knownState.replicas().equals(laterState.replicas())
+                        || laterState.minIsrSize() < knownState.minIsrSize());
+    }
+
+    /**
+     * Returns a free name for a missing topic. A restored topic with that name was deleted before the missing one was
+     * created, so it is deleted again, unless it has been in use since the restore.
+     */
+    private String claimName(TopicAssignment assignment) {
+        String name = assignment.name();
+        Topic holder = entry.getImage().getTopic(name);
+        if (holder == null) {
+            return name;
+        }
+        if (holder.partitions().stream().allMatch(partition -> partition.state().restoreReportCount() > 0)) {
+            entry.addRecord(new MetadataRecord.TopicDeleted(holder.topicId()));
+            entry.getInputs().logReports().removeTopic(holder.topicId());
+            return name;
+        }
+        return "%s-restored-%s"
+                .formatted(name.substring(0, Math.min(name.length(), MAX_RENAMED_PREFIX_LENGTH)), assignment.topicId());
+    }
+}

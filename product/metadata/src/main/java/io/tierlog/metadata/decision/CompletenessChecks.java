@@ -1,0 +1,92 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.CommittedLog;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.ReplicaDirectory;
+import io.tierlog.metadata.RestoreState;
+import java.util.List;
+
+/** Decides what the metadata proves about a reported log, and about the set of reports after a restore. */
+final class CompletenessChecks {
+    private final PendingEntry entry;
+
+    CompletenessChecks(PendingEntry entry) {
+        this.entry = entry;
+    }
+
+    /** Returns the latest report of a leader, which the metadata log may not have yet. */
+    CommittedLog getCommittedLog(PartitionId partitionId) {
+        return entry.getImage()
+                .getCommittedLog(partitionId)
+                .selectLater(entry.getInputs().logReports().getCommittedLog(partitionId));
+    }
+
+    /** Returns whether a log at {@code position} is rolled back or has never caught up. */
+    boolean lacksCommittedRecords(PartitionChange change, LogPosition position) {
+        RemoteLog remoteLog = change.getRemoteLog();
+        LogPosition remoteEnd = remoteLog.getEndPosition();
+        LogPosition committedEnd = getCommittedLog(change.getPartitionId()).getEndPosition();
+        if (committedEnd.endOffset() > remoteEnd.endOffset() && position.compareTo(committedEnd) < 0) {
+            return true;
+        }
+        int resetEpoch = change.getState().resetEpoch();
+        if (position.epoch() < resetEpoch) {
+            // As the leader this replica would start at the remote end, which is right until a later record commits.
+            return remoteEnd.epoch() >= resetEpoch || remoteLog.logStartOffset() > remoteEnd.endOffset();
+        }
+        return position.epoch() < remoteEnd.epoch()
+                || position.endOffset() < Math.max(remoteEnd.endOffset(), remoteLog.logStartOffset());
+    }
+
+    /**
+     * Returns whether no later assignment of the previous generation can hold records that {@code reporterIds} lack. A
+     * leader stores an assignment before a new replica joins its ISR, and a replica before it acknowledges a record. So
+     * it suffices to hear from all replicas, or from all but fewer than {@code minIsrSize} brokers of the cluster.
+     */
+    boolean excludesUnknownAssignment(PartitionState state, List<Integer> reporterIds) {
+        return state.restoreReportCount() == 0
+                || reporterIds.containsAll(state.replicas())
+                || listAwaitedBrokers(state).size() + countLostDirectories() < state.minIsrSize();
+    }
+
+    /** Returns whether the eligible replicas are too few for an election, even if every broker starts. */
+    boolean hasTooFewCopies(PartitionState state) {
+        List<Integer> eligibleReplicas = state.eligibleReplicas();
+        return eligibleReplicas.size() < Math.max(1, state.restoreReportCount())
+                || (state.restoreReportCount() > 0
+                        && !eligibleReplicas.containsAll(state.replicas())
+                        && countLostDirectories() >= state.minIsrSize());
+    }
+
+    /** Returns the brokers that have not registered since the restore, if the partition has had no election since. */
+    List<Integer> listAwaitedBrokers(PartitionState state) {
+        RestoreState restore = entry.getImage().restoreState();
+        return restore == null || state.restoreReportCount() == 0
+                ? List.of()
+                : restore.directories().stream()
+                        .map(ReplicaDirectory::brokerId)
+                        .filter(this::isAwaited)
+                        .toList();
+    }
+
+    /** Counts the directories of the previous generation that are erased, replaced or damaged. */
+    private long countLostDirectories() {
+        RestoreState restore = entry.getImage().restoreState();
+        return restore == null
+                ? 0
+                : restore.directories().stream()
+                        .filter(directory -> !isAwaited(directory.brokerId()))
+                        .filter(directory -> !entry.isRegisteredDirectory(directory)
+                                || restore.damagedBrokerIds().contains(directory.brokerId()))
+                        .count();
+    }
+
+    private boolean isAwaited(int brokerId) {
+        BrokerRegistration broker = entry.getImage().getBroker(brokerId);
+        return broker != null && broker.startId().equals(Restoration.NO_START_ID);
+    }
+}

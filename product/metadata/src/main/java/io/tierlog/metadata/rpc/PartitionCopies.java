@@ -1,0 +1,27 @@
+package io.tierlog.metadata.rpc;
+
+import io.tierlog.common.LogPosition;
+import java.util.List;
+
+/**
+ * What the bucket and the running brokers hold of a partition without a writable leader. All end offsets are exclusive.
+ *
+ * @param committedEndOffset a lower bound of what was committed
+ * @param copies the reported logs, the one that a recovery would keep first
+ * @param pendingBrokerIds the running replicas that have not reported yet
+ * @param unreachableBrokerIds the replicas whose brokers do not run
+ */
+public record PartitionCopies(
+        long remoteEndOffset,
+        long committedEndOffset,
+        List<LogCopy> copies,
+        List<Integer> pendingBrokerIds,
+        List<Integer> unreachableBrokerIds) {
+    /** One broker's log; see {@link ControllerRequest.ReportLog}. */
+    public record LogCopy(int brokerId, LogPosition position, long recoverableEndOffset) {}
+
+    /** Returns the offset at which a recovery would start its gap. */
+    public long getRecoverableEndOffset() {
+        return copies.isEmpty() ? remoteEndOffset : copies.getFirst().recoverableEndOffset();
+    }
+}

@@ -1,0 +1,112 @@
+package io.tierlog.replication.copies;
+
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
+import io.tierlog.metadata.CommittedLog;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Compares a local log with the history that the metadata records: the remote chain, and then the committed epochs. */
+public record LogComparison(LocalLog log, Partition partition, CommittedLog committedLog) {
+    private static final long NO_DIVERGENCE = Long.MAX_VALUE;
+
+    /** Describes the log, whose end must be synced, to the controller. */
+    public ControllerRequest.ReportLog createReport(int brokerId, long brokerEpoch) {
+        long remoteEndOffset = partition.remoteLog().endOffset();
+        return new ControllerRequest.ReportLog(
+                log.getPartitionId(),
+                partition.state().leaderEpoch(),
+                brokerId,
+                brokerEpoch,
+                new LogPosition(log.getLastEpoch(), log.getEndOffset()),
+                findRecoverableEndOffset(),
+                log.getSegments().stream()
+                        .anyMatch(segment -> segment.isDamaged() && segment.getEndOffset() > remoteEndOffset));
+    }
+
+    /**
+     * Returns the segments that may hold the last copy of an acknowledged record: those with offsets inside a gap, and
+     * those that the history has replaced although they were committed, or in the course of a recovery.
+     */
+    List<LocalSegment> listIrreplaceableSegments() {
+        RemoteLog remoteLog = partition.remoteLog();
+        List<LocalSegment> segments = new ArrayList<>();
+        for (LocalSegment segment : log.getSegments()) {
+            long divergenceOffset = findDivergenceOffset(segment);
+            boolean isSkipped = remoteLog.gaps().stream()
+                    .anyMatch(gap -> segment.getStartOffset() < gap.endOffset()
+                            && (segment.getEndOffset() > gap.startOffset() || divergenceOffset != NO_DIVERGENCE));
+            if (segment.getEndOffset() > remoteLog.logStartOffset()
+                    && (isSkipped || divergenceOffset < log.getHighWatermark())) {
+                segments.add(segment);
+            }
+        }
+        return segments;
+    }
+
+    /** Returns the exclusive end of the intact records that can extend the remote chain, or the chain's end. */
+    private long findRecoverableEndOffset() {
+        LogPosition remoteEnd = partition.remoteLog().getEndPosition();
+        long endOffset = remoteEnd.endOffset();
+        LocalSegment previous = log.findSegment(endOffset - 1);
+        if (log.getLastEpoch() < partition.state().resetEpoch()
+                || (previous != null && findDivergenceOffset(previous) < endOffset)) {
+            return endOffset;
+        }
+        if (!log.getSegments().isEmpty()) {
+            // After a restore the chain may end below evicted segments, which the uploader then attaches.
+            endOffset = Math.max(endOffset, log.getStartOffset());
+        }
+        while (true) {
+            LocalSegment segment = log.findSegment(endOffset);
+            if (segment == null
+                    || segment.getStartOffset() != endOffset
+                    || segment.getEpoch() < remoteEnd.epoch()
+                    || segment.isDamaged()) {
+                return endOffset;
+            }
+            long divergenceOffset = findDivergenceOffset(segment);
+            if (divergenceOffset != NO_DIVERGENCE) {
+                // A log cannot be cut below its high watermark, except at the start of a segment.
+                return divergenceOffset < log.getHighWatermark() ? endOffset : divergenceOffset;
+            }
+            endOffset = segment.getEndOffset();
+        }
+    }
+
+    /** Returns the first offset of {@code segment} that the history gives to another epoch. */
+    private long findDivergenceOffset(LocalSegment segment) {
+        RemoteLog remoteLog = partition.remoteLog();
+        long offset = findOtherEpoch(
+                remoteLog.epochs(),
+                segment.getEpoch(),
+                segment.getStartOffset(),
+                Math.min(segment.getEndOffset(), remoteLog.endOffset()));
+        // The committed log says nothing about epochs after its report.
+        return offset != NO_DIVERGENCE
+                        || segment.getEpoch() > committedLog.getEndPosition().epoch()
+                ? offset
+                : findOtherEpoch(
+                        committedLog.epochs(),
+                        segment.getEpoch(),
+                        Math.max(segment.getStartOffset(), remoteLog.endOffset()),
+                        segment.getEndOffset());
+    }
+
+    private static long findOtherEpoch(List<EpochStart> epochs, int epoch, long startOffset, long endOffset) {
+        for (int index = 0; index < epochs.size(); index++) {
+            long offset = Math.max(startOffset, epochs.get(index).startOffset());
+            long epochEndOffset =
+                    index + 1 < epochs.size() ? epochs.get(index + 1).startOffset() : Long.MAX_VALUE;
+            if (epochs.get(index).epoch() != epoch && offset < Math.min(endOffset, epochEndOffset)) {
+                return offset;
+            }
+        }
+        return NO_DIVERGENCE;
+    }
+}

@@ -1,0 +1,106 @@
+package io.tierlog.replication.copies;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.DiskFile;
+import io.tierlog.common.io.Worker;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The copies of segments that a broker had to remove from a log although they may hold the last copy of an acknowledged
+ * record. Each is a file {@code retained/TOPIC_ID-PARTITION/START_OFFSET-EPOCH.log} of plain record batches, which only an
+ * operator deletes. Thread-safe.
+ */
+public final class RetainedCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(RetainedCopies.class);
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private final Disk disk;
+    private final Worker worker;
+    private final Path directory;
+
+    public RetainedCopies(Disk disk, Worker worker, Path dataDirectory) {
+        this.disk = disk;
+        this.worker = worker;
+        this.directory = dataDirectory.resolve("retained");
+    }
+
+    /** Returns the files of a partition in the order of their start offsets; their offsets may overlap. Blocking. */
+    public List<Path> listFiles(PartitionId partitionId) throws IOException {
+        Path partitionDirectory = directory.resolve(partitionId.toString());
+        return disk.listDirectory(partitionDirectory).stream()
+                .filter(name -> name.endsWith(".log"))
+                .map(partitionDirectory::resolve)
+                .toList();
+    }
+
+    /**
+     * Durably copies the irreplaceable segments of a log, which must not change until the future completes. Called on the
+     * log's event loop. The future is already complete if there is nothing to copy.
+     */
+    public CompletableFuture<?> retainSegments(LogComparison comparison) {
+        LocalLog log = comparison.log();
+        List<CompletableFuture<?>> copies = new ArrayList<>();
+        for (LocalSegment segment : comparison.listIrreplaceableSegments()) {
+            Path source = segment.getPath();
+            long sizeBytes = segment.getSizeBytes();
+            Path target = directory
+                    .resolve(log.getPartitionId().toString())
+                    .resolve("%020d-%d.log".formatted(segment.getStartOffset(), segment.getEpoch()));
+            // Opening a segment writes its cached batches to the file.
+            copies.add(log.openSegment(segment, segment.getEndOffset())
+                    .thenCompose(_ -> worker.submit(() -> copyFile(source, sizeBytes, target))));
+        }
+        return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Copies the bytes unverified, since a damaged segment still has intact batches. */
+    private Path copyFile(Path source, long sizeBytes, Path target) throws IOException {
+        Path targetDirectory = Objects.requireNonNull(target.getParent());
+        if (!disk.exists(source)) {
+            return target;
+        }
+        long copyBytes = Math.min(sizeBytes, disk.getFileSize(source));
+        if (!disk.exists(target) || disk.getFileSize(target) < copyBytes) {
+            disk.createDirectoriesDurably(directory);
+            disk.createDirectoriesDurably(targetDirectory);
+            Path temporaryPath = target.resolveSibling(target.getFileName() + ".tmp");
+            try {
+                writeCopy(source, copyBytes, temporaryPath);
+                disk.rename(temporaryPath, target);
+            } finally {
+                disk.delete(temporaryPath);
+            }
+            LOG.warn(
+                    "Retained {} bytes of {} as {}: they may be the last copy of their records",
+                    copyBytes,
+                    source,
+                    target);
+        }
+        disk.syncDirectory(targetDirectory);
+        return target;
+    }
+
+    private void writeCopy(Path source, long sizeBytes, Path target) throws IOException {
+        try (DiskFile input = disk.openFile(source, Disk.Mode.READ);
+                DiskFile output = disk.openFile(target, Disk.Mode.WRITE)) {
+            output.truncate(0);
+            ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+            for (long position = 0; position < sizeBytes; position += BUFFER_BYTES) {
+                input.read(buffer.clear().limit((int) Math.min(BUFFER_BYTES, sizeBytes - position)), position);
+                output.write(buffer.flip(), position);
+            }
+            output.sync();
+        }
+    }
+}
