@@ -11,7 +11,7 @@ import io.tierlog.storage.log.Checkpoint;
 import io.tierlog.storage.log.ShardLogStore;
 import io.tierlog.storage.log.ShardPaths;
 import io.tierlog.storage.log.ShardRecovery;
-import io.tierlog.storage.log.StorageContext;
+import io.tierlog.storage.log.ShardThreads;
 import io.tierlog.storage.segment.SegmentIo;
 import io.tierlog.storage.segment.SpareFiles;
 import java.io.IOException;
@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -44,7 +45,7 @@ public final class DiskStorage implements LocalStorage {
     /**
      * Recovers the directory, or initializes an empty one. Blocking; called during start-up.
      *
-     * @throws IOException if the disk fails or the directory has a newer format, but not for damaged data
+     * @throws IOException if a file is inaccessible, a write fails or the directory has a newer format, but not for damaged data
      */
     public static LocalStorage open(
             NodeEnvironment environment, StorageConfig requestedConfig, List<EventLoop> shardLoops) throws IOException {
@@ -60,15 +61,26 @@ public final class DiskStorage implements LocalStorage {
                 new SpareFiles(environment, config, directory.getSpareDirectory(), shardLoops.getFirst());
         spareFiles.expireExistingFiles();
         SegmentIo segmentIo = SegmentIo.create(environment, config, spareFiles);
-        List<StorageContext> contexts = IntStream.range(0, config.shardCount())
-                .mapToObj(index -> StorageContext.create(environment, config, segmentIo, shardLoops.get(index), index))
+        List<ShardThreads> threads = IntStream.range(0, config.shardCount())
+                .mapToObj(index -> ShardThreads.create(environment.threads(), shardLoops.get(index), index))
                 .toList();
+        Function<DirectoryMetadata, List<ShardRecovery.Result>> recoverShards = metadata -> environment
+                .threads()
+                .runAll(IntStream.range(0, metadata.shardCount())
+                        .<Supplier<ShardRecovery.Result>>mapToObj(index -> () -> recoverShard(
+                                environment,
+                                metadata.applyLayout(config),
+                                segmentIo,
+                                // A shard of an old layout is never started, so it may use the threads of any shard.
+                                threads.get(index % threads.size()),
+                                directory.getShardPaths(metadata, index)))
+                        .toList());
         long startNanos = environment.clock().getMonotonicNanos();
         DiskStorage storage;
         try {
-            storage = recoverDirectory(directory, config, contexts);
+            storage = recoverDirectory(directory, config, spareFiles, recoverShards);
         } catch (UncheckedIOException e) {
-            // Replay treats a checked exception as damage, so failed writes and syncs pass through it unchecked.
+            // Replay treats an I/O error of the medium as damage, so failed writes and syncs pass through it unchecked.
             throw e.getCause() instanceof NewerVersionException newer
                     ? newer
                     : new IOException(e.getMessage(), e.getCause());
@@ -121,9 +133,13 @@ public final class DiskStorage implements LocalStorage {
 
     /** Intact WALs with the configured layout continue. Any others are replayed, and then replaced by new ones. */
     private static DiskStorage recoverDirectory(
-            DataDirectory directory, StorageConfig config, List<StorageContext> contexts) throws IOException {
+            DataDirectory directory,
+            StorageConfig config,
+            SpareFiles spareFiles,
+            Function<DirectoryMetadata, List<ShardRecovery.Result>> recoverShards)
+            throws IOException {
         DirectoryMetadata metadata = directory.loadMetadata();
-        List<ShardRecovery.Result> results = recoverShards(directory, metadata, contexts);
+        List<ShardRecovery.Result> results = recoverShards.apply(metadata);
         if (hasDamage(results) || !metadata.applyLayout(config).equals(config)) {
             List<Checkpoint> checkpoints = new ArrayList<>();
             for (ShardRecovery.Result result : results) {
@@ -131,7 +147,7 @@ public final class DiskStorage implements LocalStorage {
             }
             metadata = directory.createWals(
                     metadata.directoryId(), metadata.isDamaged() || hasDamage(results), checkpoints);
-            results = recoverShards(directory, metadata, contexts);
+            results = recoverShards.apply(metadata);
             if (hasDamage(results)) {
                 throw new IOException("Cannot read the files that were just written to " + config.directory());
             }
@@ -140,31 +156,24 @@ public final class DiskStorage implements LocalStorage {
                 results.stream().map(ShardRecovery.Result::store).toList();
         directory.removeUnreferencedFiles(
                 metadata, stores.stream().map(ShardLogStore::createCheckpoint).toList());
-        return new DiskStorage(
-                directory, metadata, stores, contexts.getFirst().segmentIo().spareFiles());
+        return new DiskStorage(directory, metadata, stores, spareFiles);
     }
 
-    private static List<ShardRecovery.Result> recoverShards(
-            DataDirectory directory, DirectoryMetadata metadata, List<StorageContext> contexts) {
-        List<Supplier<ShardRecovery.Result>> tasks = new ArrayList<>();
-        for (int shardIndex = 0; shardIndex < metadata.shardCount(); shardIndex++) {
-            // A shard of an old layout is never started, so it may borrow any context.
-            StorageContext context = contexts.get(shardIndex % contexts.size());
-            ShardPaths paths = directory.getShardPaths(metadata, shardIndex);
-            tasks.add(() -> recoverShard(context.withConfig(metadata.applyLayout(context.config())), paths));
-        }
-        return contexts.getFirst().environment().threads().runAll(tasks);
-    }
-
-    private static ShardRecovery.Result recoverShard(StorageContext context, ShardPaths paths) {
+    private static ShardRecovery.Result recoverShard(
+            NodeEnvironment environment,
+            StorageConfig config,
+            SegmentIo segmentIo,
+            ShardThreads threads,
+            ShardPaths paths) {
         try {
-            ShardRecovery.Result result = ShardRecovery.recoverShard(context, paths);
+            ShardRecovery.Result result = ShardRecovery.recoverShard(environment, config, segmentIo, threads, paths);
             if (result.damage() != null) {
                 LOG.error("Synced writes may be missing, because in {} {}", paths.walDirectory(), result.damage());
             }
             return result;
         } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
+            throw new UncheckedIOException(
+                    "Cannot recover the logs of %s, which are kept: %s".formatted(paths.walDirectory(), e), e);
         }
     }
 

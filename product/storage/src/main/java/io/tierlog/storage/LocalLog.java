@@ -87,7 +87,8 @@ public interface LocalLog {
      *
      * <p>The future completes when the truncation is durable; unlike other changes, it may become visible only shortly
      * before that. If a damaged file prevents a cut inside a segment, the future fails with {@link CorruptDataException}
-     * and nothing changes. A truncation at a segment boundary never fails.
+     * and nothing changes. A file that is only inaccessible delays the truncation, and one at a segment boundary
+     * never fails.
      */
     CompletableFuture<Void> truncate(LogPosition position);
 

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking, verified reads of the batches that a segment file had when the reader was created. Thread-safe, and called
- * from a {@link Worker}. Any call throws {@link IOException} if the file is damaged, which is also reported to the
- * log's listener, or if the segment has been deleted or truncated since; the caller then looks the offset up again.
+ * from a {@link Worker}. Any call throws {@link CorruptDataException} if the file is damaged, which is also
+ * reported to the log's listener. It throws another {@link IOException} if the file cannot be opened now, or if the segment
+ * has been deleted or truncated since; the caller then looks the offset up again.
  */
 public interface SegmentReader {
     /** Returns the exclusive end offset of the readable batches. */

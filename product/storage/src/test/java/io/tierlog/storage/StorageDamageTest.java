@@ -15,6 +15,7 @@ import io.tierlog.simulatedio.FuzzRunner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -123,6 +124,57 @@ class StorageDamageTest {
         List<Path> expectedPaths = fixture.disk.listFiles();
         assertThatThrownBy(fixture::restartNode).isInstanceOf(NewerVersionException.class);
         assertThat(fixture.disk.listFiles()).isEqualTo(expectedPaths);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint", "storage.metadata", "0.wal", "1.wal"})
+    void refusesTheStartWhileAFileIsInaccessibleAndLosesNothing(String suffix) throws IOException {
+        fixture.appendSynced(3, 100);
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        fixture.appendSynced(9, 100);
+        fixture.disk.setInaccessiblePaths(path -> path.toString().endsWith(suffix));
+
+        assertThatThrownBy(fixture::restartNode).isInstanceOf(IOException.class).hasMessageContaining(suffix);
+
+        fixture.disk.setInaccessiblePaths(_ -> false);
+        fixture.restartNode();
+        assertThat(fixture.storage.isDamaged()).isFalse();
+        assertThat(fixture.findFiles("quarantine", "")).isEmpty();
+        assertThat(fixture.readAllBatches()).isEqualTo(12);
+    }
+
+    @Test
+    void reportsAReadErrorOfTheMediumAsDamageButNotAnInaccessibleSegment() throws IOException {
+        fixture.appendSynced(3, 100);
+        LocalSegment segment = fixture.log.getSegments().getFirst();
+        SegmentReader reader = fixture.openReader(segment);
+        fixture.disk.setInaccessiblePaths(segment.getPath()::equals);
+
+        assertThatThrownBy(() -> reader.readBatches(0, 3, 10_000))
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(CorruptDataException.class);
+        assertThat(fixture.simulation.tryRunUntil(segment::isDamaged, Duration.ofSeconds(1)))
+                .isFalse();
+
+        fixture.disk.setInaccessiblePaths(_ -> false);
+        fixture.disk.setReadsFailing(true);
+        assertThatThrownBy(() -> reader.readBatches(0, 3, 10_000)).isInstanceOf(CorruptDataException.class);
+        fixture.simulation.runUntil(segment::isDamaged);
+    }
+
+    @Test
+    void retriesATruncationUntilTheSegmentIsAccessible() throws IOException {
+        fixture.appendSynced(5, 100);
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        fixture.disk.setInaccessiblePaths(path -> path.toString().endsWith(".log"));
+
+        CompletableFuture<Void> truncation = fixture.log.truncate(new LogPosition(1, 3));
+        assertThat(fixture.simulation.tryRunUntil(truncation::isDone, Duration.ofSeconds(5)))
+                .isFalse();
+
+        fixture.disk.setInaccessiblePaths(_ -> false);
+        fixture.simulation.await(truncation);
+        assertThat(fixture.readAllBatches()).isEqualTo(3);
     }
 
     @Test

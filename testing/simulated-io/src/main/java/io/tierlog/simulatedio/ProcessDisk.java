@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.NonWritableChannelException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,11 +26,16 @@ final class ProcessDisk implements Disk {
 
     @Override
     public DiskFile openFile(Path path, Mode mode) throws IOException {
+        checkAlive();
+        if (process != null && disk.isInaccessible.test(path)) {
+            throw disk.random.nextBoolean()
+                    ? new AccessDeniedException(path.toString())
+                    : new FileSystemException(path.toString(), null, "Too many open files");
+        }
         if (mode.isWritable() && !exists(path)) {
             beginModification();
             disk.tree.createEntry(path, new FileInode());
         }
-        checkAlive();
         DiskFile file = new OpenFile(path, disk.tree.getFile(path), mode);
         if (process != null) {
             disk.openFileCount++;

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class SimulatedDisk {
     long capacityBytes = 1L << 40;
     boolean areSyncsFailing;
     boolean areReadsFailing;
+    Predicate<Path> isInaccessible = _ -> false;
     long syncCount;
     long readBytes;
     long writtenBytes;
@@ -57,8 +59,17 @@ public final class SimulatedDisk {
         this.areSyncsFailing = areSyncsFailing;
     }
 
+    /** Makes reads fail with an error of the medium, which counts as damage. */
     public void setReadsFailing(boolean areReadsFailing) {
         this.areReadsFailing = areReadsFailing;
+    }
+
+    /**
+     * Makes every open of a matching path fail with "Permission denied" or "Too many open files", which is not damage. Open
+     * handles keep working. The predicate stays in force across restarts.
+     */
+    public void setInaccessiblePaths(Predicate<Path> isInaccessible) {
+        this.isInaccessible = isInaccessible;
     }
 
     /** Removes everything. The node should be stopped. */

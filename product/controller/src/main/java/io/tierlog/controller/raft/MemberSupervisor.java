@@ -2,13 +2,15 @@ package io.tierlog.controller.raft;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.DamageClassifier;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.consensus.ConsensusLog.StateMachine;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,6 +60,7 @@ final class MemberSupervisor {
     /** Starts the member that the directory holds, unless the directory is empty or damaged. */
     void openMember(StateMachine newStateMachine) throws IOException {
         stateMachine = newStateMachine;
+        directory.checkFileAccess();
         try {
             RaftDirectory.Identity identity = directory.readIdentity();
             if (identity != null) {
@@ -120,17 +123,28 @@ final class MemberSupervisor {
                 environment, config, identity, client, Objects.requireNonNull(stateMachine), leadershipListener);
     }
 
-    /** Ratis reports an unreadable log as an {@link IllegalStateException}, and a locked directory without one. */
+    /**
+     * Ratis reports a corrupt log as an {@link IllegalStateException}, but wraps every other failure to read it in one too, so
+     * a failure of the operating system decides wherever there is one.
+     */
     private static boolean indicatesDamage(Throwable error) {
         List<Throwable> causes =
                 Stream.iterate(error, Objects::nonNull, Throwable::getCause).toList();
-        return causes.stream()
-                        .noneMatch(cause -> cause instanceof NewerVersionException
-                                || cause instanceof OverlappingFileLockException
-                                || cause instanceof AccessDeniedException)
+        return causes.stream().noneMatch(MemberSupervisor::excludesDamage)
                 && causes.stream()
                         .anyMatch(cause ->
                                 cause instanceof CorruptDataException || cause instanceof IllegalStateException);
+    }
+
+    private static boolean excludesDamage(Throwable cause) {
+        return switch (cause) {
+            case NewerVersionException _, OverlappingFileLockException _, VirtualMachineError _ -> true;
+            case FileSystemException failure -> !DamageClassifier.indicatesDamage(failure);
+            // java.io throws this for every failed open, with the reason in parentheses.
+            case FileNotFoundException failure ->
+                !String.valueOf(failure.getMessage()).endsWith("(No such file or directory)");
+            default -> false;
+        };
     }
 
     private void superviseMember() {

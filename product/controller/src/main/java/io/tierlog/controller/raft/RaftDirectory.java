@@ -5,7 +5,11 @@ import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.io.Disk;
 import io.tierlog.metadata.codec.MetadataCodec;
 import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.SortedMap;
 import org.apache.ratis.util.FileUtils;
@@ -70,6 +74,20 @@ final class RaftDirectory {
                         new QuorumMember(QuorumMember.formatPeerId(entry.getKey(), INITIAL_SUFFIX), entry.getValue()))
                 .toList();
         writeIdentity(new Identity(QuorumMember.formatPeerId(nodeId, INITIAL_SUFFIX), members, false));
+    }
+
+    /** Throws if a file cannot be opened. Ratis would treat some such files as absent, and start with a shorter log. */
+    void checkFileAccess() throws IOException {
+        if (!disk.exists(quorumDirectory)) {
+            return;
+        }
+        Files.walkFileTree(quorumDirectory, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                disk.openFile(file, Disk.Mode.READ).close();
+                return FileVisitResult.CONTINUE;
+            }
+        });
     }
 
     /** Returns the stored identity, or null if there is none. */

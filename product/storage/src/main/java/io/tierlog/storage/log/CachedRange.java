@@ -1,23 +1,31 @@
 package io.tierlog.storage.log;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Metrics;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.wal.TailRing;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The one {@link TailRange} of a shard, which each look-up overwrites. */
 final class CachedRange implements TailRange {
     private final TailRing ring;
     private final ByteBuf buffer;
+    private final LongAdder missCount;
     private TailIndex index = new TailIndex();
     private int startEntry;
     private int endEntry;
     private int sizeBytes;
     private long endOffset;
 
-    CachedRange(TailRing ring) {
+    CachedRange(TailRing ring, Metrics metrics) {
+        this.missCount = metrics.createCounter("tail_cache_misses_total", "Look-ups of batches that are only on disk");
         this.ring = ring;
         this.buffer = ring.getBuffer();
+    }
+
+    void countMiss() {
+        missCount.increment();
     }
 
     /** Selects the batch at {@code firstEntry}, and following ones within {@code limitOffset} and {@code maxBytes}. */

@@ -15,8 +15,10 @@ import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.segment.SegmentSummary;
+import io.tierlog.storage.wal.TailRing;
+import io.tierlog.storage.wal.WalWriter;
 import java.io.IOException;
-import java.util.Collections;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,21 +27,21 @@ import org.jspecify.annotations.Nullable;
  * One replica's log. Every change is appended to the shard's WAL and then applied by the same code that replays it. Files
  * are deleted or overwritten only after the change that allows it is durable.
  */
-final class DiskLocalLog implements LocalLog {
+final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwner.SyncGroupMember {
     static final int NO_LOG_ID = -1;
 
     private static final long NO_PENDING_CUT = Long.MAX_VALUE;
 
-    final LogState state;
-    final TailIndex tailIndex = new TailIndex();
-
-    /** The bytes of the unflushed batches that the next WAL write will cover. */
-    long unsealedBytes;
-
-    private final ShardLogStore store;
     private final StorageConfig config;
-    private final List<LocalSegment> segmentsView;
+    private final LogOwner owner;
+    private final TailRing ring;
+    private final WalWriter wal;
+    private final CachedRange cachedRange;
+    private final SegmentFlusher flusher;
     private final SegmentAccess segmentAccess;
+    private final SegmentChanges segmentChanges;
+    private final LogState state;
+    private final TailIndex tailIndex = new TailIndex();
     private @Nullable Listener listener;
     private int logId;
     private LogPosition syncedPosition = LogPosition.EMPTY;
@@ -53,18 +55,47 @@ final class DiskLocalLog implements LocalLog {
     private boolean hasUnsealedChanges;
     private boolean isDeleted;
 
-    DiskLocalLog(ShardLogStore store, int logId, LogState state) {
-        this.store = store;
-        this.config = store.context.config();
+    DiskLocalLog(
+            StorageConfig config,
+            LogOwner owner,
+            TailRing ring,
+            WalWriter wal,
+            CachedRange cachedRange,
+            SegmentFlusher flusher,
+            SegmentAccess segmentAccess,
+            SegmentChanges segmentChanges,
+            int logId,
+            LogState state) {
+        this.config = config;
+        this.owner = owner;
+        this.ring = ring;
+        this.wal = wal;
+        this.cachedRange = cachedRange;
+        this.flusher = flusher;
+        this.segmentAccess = segmentAccess;
+        this.segmentChanges = segmentChanges;
         this.logId = logId;
         this.state = state;
-        this.segmentsView = Collections.unmodifiableList(state.segments);
-        this.segmentAccess = new SegmentAccess(store, this);
+    }
+
+    @Override
+    public LogState getState() {
+        return state;
+    }
+
+    @Override
+    public TailIndex getTailIndex() {
+        return tailIndex;
+    }
+
+    @Override
+    public Segment getLastSegment() {
+        return state.getLastSegment();
     }
 
     @Override
     public PartitionId getPartitionId() {
-        return state.partitionId;
+        return state.getPartitionId();
     }
 
     @Override
@@ -79,12 +110,12 @@ final class DiskLocalLog implements LocalLog {
 
     @Override
     public long getEndOffset() {
-        return state.endOffset;
+        return state.getEndOffset();
     }
 
     @Override
     public int getLastEpoch() {
-        return state.lastEpoch;
+        return state.getLastEpoch();
     }
 
     @Override
@@ -94,33 +125,32 @@ final class DiskLocalLog implements LocalLog {
 
     @Override
     public List<EpochStart> getEpochs() {
-        return state.epochs;
+        return state.getEpochs();
     }
 
     @Override
     public long getHighWatermark() {
-        return state.highWatermark;
+        return state.getHighWatermark();
     }
 
     @Override
     public void advanceHighWatermark(long offset) {
-        state.highWatermark =
-                Math.max(state.highWatermark, Math.min(offset, Math.min(state.endOffset, pendingCutOffset)));
+        state.advanceHighWatermark(Math.min(offset, pendingCutOffset));
     }
 
     @Override
     public void appendEpochMarker(int epoch) {
         checkWritable();
-        if (epoch <= state.lastEpoch) {
+        if (epoch <= state.getLastEpoch()) {
             throw new IllegalArgumentException("The marker of epoch=%d is not above lastEpoch=%d in partition=%s"
-                    .formatted(epoch, state.lastEpoch, state.partitionId));
+                    .formatted(epoch, state.getLastEpoch(), state.getPartitionId()));
         }
         commitChange(new LogChange.EpochMarker(epoch));
     }
 
     @Override
     public @Nullable AppendedBatch checkSequence(ByteBuf batch) {
-        return state.producers.checkSequence(batch, batch.readerIndex());
+        return state.getProducers().checkSequence(batch, batch.readerIndex());
     }
 
     @Override
@@ -131,7 +161,7 @@ final class DiskLocalLog implements LocalLog {
 
     @Override
     public void appendAsFollower(ByteBuf batches) throws CorruptDataException {
-        RecordBatches.verifyBatches(batches, state.endOffset, state.lastEpoch);
+        RecordBatches.verifyBatches(batches, state.getEndOffset(), state.getLastEpoch());
         if (batches.isReadable()) {
             checkAppendable(batches.readableBytes());
         }
@@ -151,18 +181,18 @@ final class DiskLocalLog implements LocalLog {
     @Override
     public CompletableFuture<Void> truncate(LogPosition position) {
         checkWritable();
-        long endOffset = Math.min(position.endOffset(), state.endOffset);
+        long endOffset = Math.min(position.endOffset(), state.getEndOffset());
         Segment last = state.findSegment(endOffset - 1);
         boolean isSegmentBoundary = endOffset == (last == null ? state.getStartOffset() : last.getEndOffset());
-        if ((endOffset < state.highWatermark && !isSegmentBoundary)
+        if ((endOffset < state.getHighWatermark() && !isSegmentBoundary)
                 || (last != null && last.getEpoch() > position.epoch())) {
             throw new IllegalArgumentException("Cannot truncate partition=%s to %s: highWatermark=%d, epochs=%s"
-                    .formatted(state.partitionId, position, state.highWatermark, state.epochs));
+                    .formatted(state.getPartitionId(), position, state.getHighWatermark(), state.getEpochs()));
         }
         pendingCutOffset = endOffset;
         CompletableFuture<Void> result = new CompletableFuture<>();
         segmentAccess.planTruncation(
-                new LogPosition(position.epoch(), endOffset), last, cut -> commitCut(cut, result), error -> {
+                this, new LogPosition(position.epoch(), endOffset), cut -> commitCut(cut, result), error -> {
                     pendingCutOffset = NO_PENDING_CUT;
                     result.completeExceptionally(error);
                 });
@@ -197,17 +227,16 @@ final class DiskLocalLog implements LocalLog {
     public @Nullable TailRange findTailRange(long offset, long limitOffset, int maxBytes) {
         Segment segment = state.findSegment(offset);
         int entry = tailIndex.findEntry(offset);
-        if (segment == null || entry < 0 || tailIndex.getPosition(entry) < store.wal.getCachedPosition()) {
-            store.cacheMissCount.increment();
+        if (segment == null || entry < 0 || tailIndex.getPosition(entry) < wal.getCachedPosition()) {
+            cachedRange.countMiss();
             return null;
         }
-        return store.cachedRange.selectBatches(
-                tailIndex, entry, Math.min(limitOffset, segment.getEndOffset()), maxBytes);
+        return cachedRange.selectBatches(tailIndex, entry, Math.min(limitOffset, segment.getEndOffset()), maxBytes);
     }
 
     @Override
     public List<LocalSegment> getSegments() {
-        return segmentsView;
+        return state.getSegments();
     }
 
     @Override
@@ -217,21 +246,21 @@ final class DiskLocalLog implements LocalLog {
 
     @Override
     public long getSizeBytes() {
-        return state.sizeBytes;
+        return state.getSizeBytes();
     }
 
     @Override
     public CompletableFuture<SegmentReader> openSegment(LocalSegment segment, long minEndOffset) {
-        return segmentAccess.openReader((Segment) segment, minEndOffset).thenApply(reader -> reader);
+        return segmentAccess.openReader(this, (Segment) segment, minEndOffset).thenApply(reader -> reader);
     }
 
     @Override
     public CompletableFuture<byte[]> readProducerSnapshot(long offset) {
-        if (offset < state.getStartOffset() || offset > state.endOffset) {
+        if (offset < state.getStartOffset() || offset > state.getEndOffset()) {
             return CompletableFuture.failedFuture(new IOException("offset=%d is outside [%d, %d] of partition=%s"
-                    .formatted(offset, state.getStartOffset(), state.endOffset, state.partitionId)));
+                    .formatted(offset, state.getStartOffset(), state.getEndOffset(), state.getPartitionId())));
         }
-        return CompletableFuture.completedFuture(state.producers.encodeSnapshot(offset, state.highWatermark));
+        return CompletableFuture.completedFuture(state.getProducers().encodeSnapshot(offset, state.getHighWatermark()));
     }
 
     @Override
@@ -243,7 +272,7 @@ final class DiskLocalLog implements LocalLog {
 
     @Override
     public SegmentRepair startRepair(LocalSegment segment) {
-        return new FileRepair(store, state, (Segment) segment);
+        return segmentChanges.startRepair(state, (Segment) segment);
     }
 
     boolean hasLogId() {
@@ -259,23 +288,27 @@ final class DiskLocalLog implements LocalLog {
         sealedPosition = syncedPosition;
     }
 
-    void sealPosition() {
+    @Override
+    public void sealPosition() {
         hasUnsealedChanges = false;
-        unsealedBytes = 0;
+        tailIndex.markSealed();
         sealedPosition = getEndPosition();
     }
 
-    void confirmSealedPosition() {
+    @Override
+    public void confirmSealedPosition() {
         syncedPosition = sealedPosition;
     }
 
-    void notifySynced() {
+    @Override
+    public void notifySynced() {
         if (listener != null && !isDeleted) {
             listener.onSynced();
         }
     }
 
-    void notifyDamaged(Segment segment) {
+    @Override
+    public void notifyDamaged(Segment segment) {
         if (listener != null) {
             listener.onSegmentDamaged(segment);
         }
@@ -283,27 +316,26 @@ final class DiskLocalLog implements LocalLog {
 
     /** Adds the batch that the ring holds at {@code position}; the ring holds nothing below {@code cachedPosition}. */
     void applyBatch(long position, long cachedPosition) {
-        ByteBuf buffer = store.ring.getBuffer();
-        int index = store.ring.getIndex(position);
-        Segment segment = state.getOpenSegment();
-        if (segment == null) {
-            segment = state.addSegment(
-                    store.allocateFileId(), new SegmentSummary(state.endOffset, state.lastEpoch), false);
+        ByteBuf buffer = ring.getBuffer();
+        int index = ring.getIndex(position);
+        if (state.getOpenSegment() == null) {
+            state.addSegment(
+                    owner.allocateFileId(), new SegmentSummary(state.getEndOffset(), state.getLastEpoch()), false);
         }
         int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
-        store.flusher.addUnflushedBatch(this, sizeBytes);
-        tailIndex.addBatch(position, state.endOffset, cachedPosition);
-        segment.summary.addBatch(buffer, index, config.segmentFiles().indexIntervalBytes());
-        state.producers.addBatch(buffer, index, state.highWatermark, store.clusterTimeMs, config.maxProducers());
-        state.endOffset = segment.getEndOffset();
-        state.sizeBytes += sizeBytes;
-        store.addLogBytes(sizeBytes);
+        flusher.addUnflushedBatch(this, sizeBytes);
+        tailIndex.addBatch(position, state.getEndOffset(), cachedPosition);
+        state.addBatch(buffer, index, config.segmentFiles().indexIntervalBytes());
+        state.getProducers()
+                .addBatch(buffer, index, state.getHighWatermark(), owner.getClusterTimeMs(), config.maxProducers());
+        owner.addLogBytes(sizeBytes);
     }
 
     void applyChange(LogChange change) {
-        long previousBytes = state.sizeBytes;
+        long previousBytes = state.getSizeBytes();
         switch (change) {
-            case LogChange.Create _ -> throw new IllegalStateException("partition=" + state.partitionId + " exists");
+            case LogChange.Create _ ->
+                throw new IllegalStateException("partition=" + state.getPartitionId() + " exists");
             case LogChange.EpochMarker(int epoch) -> {
                 closeOpenSegment();
                 state.addEpochMarker(epoch);
@@ -311,44 +343,46 @@ final class DiskLocalLog implements LocalLog {
             case LogChange.CloseSegment() -> closeOpenSegment();
             case LogChange.Truncate truncate -> {
                 cutTailIndex(truncate.position().endOffset());
-                deleteFiles(state.truncateTo(truncate.position(), truncate.reopened()));
+                deleteFiles(state.truncateTo(truncate.position(), truncate.reopened()), false);
                 lowerSyncedPosition(getEndPosition());
             }
             case LogChange.Reset(LogPosition position, ProducerTable producers) -> {
                 cutTailIndex(0);
-                deleteFiles(state.resetTo(position, producers));
+                deleteFiles(state.resetTo(position, producers), false);
                 lowerSyncedPosition(LogPosition.EMPTY);
             }
-            case LogChange.DeleteSegments(long offset) ->
-                segmentAccess.deleteFiles(state.removeSegmentsBelow(offset), true, false);
+            case LogChange.DeleteSegments(long offset) -> deleteFiles(state.removeSegmentsBelow(offset), true);
             case LogChange.Delete() -> {
                 cutTailIndex(0);
                 markDeleted();
-                deleteFiles(state.resetTo(LogPosition.EMPTY, new ProducerTable()));
+                deleteFiles(state.resetTo(LogPosition.EMPTY, new ProducerTable()), false);
             }
         }
-        store.addLogBytes(state.sizeBytes - previousBytes);
+        owner.addLogBytes(state.getSizeBytes() - previousBytes);
     }
 
     private LogPosition getEndPosition() {
-        return new LogPosition(state.lastEpoch, state.endOffset);
+        return new LogPosition(state.getLastEpoch(), state.getEndOffset());
     }
 
     private void checkWritable() {
         if (isDeleted || pendingCutOffset != NO_PENDING_CUT) {
             throw new IllegalStateException("Cannot change partition=%s: %s"
-                    .formatted(state.partitionId, isDeleted ? "it is deleted" : "a truncation or reset is pending"));
+                    .formatted(
+                            state.getPartitionId(), isDeleted ? "it is deleted" : "a truncation or reset is pending"));
         }
     }
 
     private void checkAppendable(int sizeBytes) {
         checkWritable();
-        if (state.lastEpoch == LogPosition.NO_EPOCH || !store.wal.hasSpaceForBatches(sizeBytes, 0)) {
+        if (state.getLastEpoch() == LogPosition.NO_EPOCH || !wal.hasSpaceForBatches(sizeBytes, 0)) {
             throw new IllegalStateException("Cannot append sizeBytes=%d to partition=%s: %s"
                     .formatted(
                             sizeBytes,
-                            state.partitionId,
-                            state.lastEpoch == LogPosition.NO_EPOCH ? "it has no marker" : "the tail cache is full"));
+                            state.getPartitionId(),
+                            state.getLastEpoch() == LogPosition.NO_EPOCH
+                                    ? "it has no marker"
+                                    : "the tail cache is full"));
         }
     }
 
@@ -356,21 +390,21 @@ final class DiskLocalLog implements LocalLog {
         int sizeBytes = RecordBatches.getSizeBytes(source, index);
         if (sizeBytes > config.getMaxAppendBytes() || sizeBytes > RecordBatches.MAX_BATCH_BYTES) {
             throw new IllegalArgumentException("A batch of sizeBytes=%d exceeds the limit in partition=%s"
-                    .formatted(sizeBytes, state.partitionId));
+                    .formatted(sizeBytes, state.getPartitionId()));
         }
-        long position =
-                store.wal.appendBatch(logId, state.highWatermark, source, index, state.endOffset, state.lastEpoch);
-        applyBatch(position, store.wal.getCachedPosition());
-        unsealedBytes += sizeBytes;
+        long position = wal.appendBatch(
+                logId, state.getHighWatermark(), source, index, state.getEndOffset(), state.getLastEpoch());
+        applyBatch(position, wal.getCachedPosition());
+        tailIndex.addUnsealedBytes(sizeBytes);
         markChanged();
     }
 
     private void commitChange(LogChange change) {
         if (!hasLogId()) {
-            logId = store.allocateLogId();
-            store.appendChange(logId, new LogChange.Create(state.partitionId));
+            logId = owner.allocateLogId();
+            owner.appendChange(logId, new LogChange.Create(state.getPartitionId()));
         }
-        store.appendChange(logId, change);
+        owner.appendChange(logId, change);
         applyChange(change);
         markChanged();
     }
@@ -381,7 +415,7 @@ final class DiskLocalLog implements LocalLog {
             return;
         }
         commitChange(change);
-        store.runWhenDurable(() -> {
+        owner.runWhenDurable(() -> {
             pendingCutOffset = NO_PENDING_CUT;
             result.complete(null);
         });
@@ -390,24 +424,24 @@ final class DiskLocalLog implements LocalLog {
     private void markChanged() {
         if (!hasUnsealedChanges) {
             hasUnsealedChanges = true;
-            store.addChangedLog(this);
+            owner.addChangedLog(this);
         }
     }
 
     private void markDeleted() {
         isDeleted = true;
-        store.removeLog(state.partitionId);
+        owner.removeLog(state.getPartitionId());
     }
 
     private void closeOpenSegment() {
-        Segment segment = state.getOpenSegment();
-        if (segment != null) {
-            store.flusher.closeSegment(this, segment);
+        if (state.getOpenSegment() != null) {
+            flusher.flushLastBatches(this);
+            state.closeLastSegment();
         }
     }
 
     private void cutTailIndex(long offset) {
-        store.flusher.flushLog(this);
+        flusher.flushLog(this);
         tailIndex.truncateAt(offset);
     }
 
@@ -416,7 +450,11 @@ final class DiskLocalLog implements LocalLog {
         sealedPosition = sealedPosition.compareTo(limit) <= 0 ? sealedPosition : limit;
     }
 
-    private void deleteFiles(List<Segment> segments) {
-        segmentAccess.deleteFiles(segments, false, isDeleted);
+    /** Deletes the files of removed {@code segments} once the change that has just been appended is durable. */
+    private void deleteFiles(List<Segment> segments, boolean isReusable) {
+        Path obsoleteDirectory = isDeleted ? state.getDirectory() : null;
+        if (!segments.isEmpty() || obsoleteDirectory != null) {
+            owner.runWhenDurable(() -> segmentChanges.deleteFiles(segments, isReusable, obsoleteDirectory));
+        }
     }
 }

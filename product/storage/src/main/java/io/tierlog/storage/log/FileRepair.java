@@ -2,9 +2,9 @@ package io.tierlog.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.storage.SegmentRepair;
+import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.segment.SegmentReplacement;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,21 +13,29 @@ import org.slf4j.LoggerFactory;
 final class FileRepair implements SegmentRepair {
     private static final Logger LOG = LoggerFactory.getLogger(FileRepair.class);
 
-    private final ShardLogStore store;
+    private final DiskTaskRunner runner;
+    private final FileTaskQueue fileTasks;
+    private final SegmentFileWriter writer;
     private final Segment segment;
     private final int generation;
     private final SegmentReplacement replacement;
     private boolean isCancelled;
     private boolean isRenaming;
 
-    FileRepair(ShardLogStore store, LogState state, Segment segment) {
-        this.store = store;
+    FileRepair(
+            DiskTaskRunner runner,
+            FileTaskQueue fileTasks,
+            SegmentFileWriter writer,
+            Segment segment,
+            SegmentReplacement replacement,
+            boolean isRepairable) {
+        this.runner = runner;
+        this.fileTasks = fileTasks;
+        this.writer = writer;
         this.segment = segment;
-        this.generation = segment.file.getGeneration();
-        long repairId = store.context.environment().random().nextLong();
-        Path path = state.directory.resolve(segment.file.getName() + "." + Long.toHexString(repairId) + ".tmp");
-        this.replacement = new SegmentReplacement(store.context.segmentIo(), path, segment.summary.copyTotals());
-        this.isCancelled = !segment.isClosed || !segment.equals(state.findSegment(segment.getStartOffset()));
+        this.generation = segment.getFile().getGeneration();
+        this.replacement = replacement;
+        this.isCancelled = !isRepairable;
     }
 
     @Override
@@ -65,7 +73,7 @@ final class FileRepair implements SegmentRepair {
     public void abortRepair() {
         isCancelled = true;
         if (!isRenaming) {
-            store.context.runOrStop(store.context.checkpointWorker(), replacement::discardFile, () -> {});
+            runner.runOrStop(replacement::discardFile, () -> {});
         }
     }
 
@@ -75,22 +83,15 @@ final class FileRepair implements SegmentRepair {
             return;
         }
         isRenaming = true;
-        store.flusher.runInOrder(
-                () -> store.flusher.getWriter().replaceFile(segment.file, replacement.getPath()), () -> {
-                    // A reader of the old file must not report its damage again.
-                    segment.file.invalidateReaders();
-                    segment.isDamaged = false;
-                    LOG.info("Repaired segment file {}", segment.getPath());
-                    result.complete(null);
-                });
+        fileTasks.submitTask(() -> writer.replaceFile(segment.getFile(), replacement.getPath()), () -> {
+            segment.markRepaired();
+            LOG.info("Repaired segment file {}", segment.getPath());
+            result.complete(null);
+        });
     }
 
-    private void runOnWorker(StorageContext.DiskTask task, CompletableFuture<Void> result, Runnable onSuccess) {
-        CompletableFuture<Boolean> completion = store.context.checkpointWorker().submit(() -> {
-            task.run();
-            return true;
-        });
-        store.context.loop().handleCompletion(completion, _ -> onSuccess.run(), error -> failRepair(result, error));
+    private void runOnWorker(DiskTask task, CompletableFuture<Void> result, Runnable onSuccess) {
+        runner.runOrFail(task, onSuccess, error -> failRepair(result, error));
     }
 
     private void failRepair(CompletableFuture<Void> result, Throwable error) {
@@ -99,7 +100,7 @@ final class FileRepair implements SegmentRepair {
     }
 
     private boolean isObsolete() {
-        return isCancelled || segment.file.getGeneration() != generation;
+        return isCancelled || segment.getFile().getGeneration() != generation;
     }
 
     private IOException createObsoleteException() {

@@ -1,5 +1,6 @@
 package io.tierlog.storage.log;
 
+import io.tierlog.common.io.Threads;
 import io.tierlog.storage.segment.SegmentFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,25 +24,27 @@ final class FileTaskQueue {
     private static final int REPLAY_THREAD_COUNT = 8;
 
     /** @param file the only file that the task changes, or null if the task must run alone */
-    private record DeferredTask(@Nullable SegmentFile file, StorageContext.DiskTask task, Runnable onCompletion) {}
+    private record DeferredTask(@Nullable SegmentFile file, DiskTask task, Runnable onCompletion) {}
 
-    private final StorageContext context;
+    private final DiskTaskRunner runner;
+    private final Threads replayThreads;
     private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
     private boolean isPaused = true;
 
-    FileTaskQueue(StorageContext context) {
-        this.context = context;
+    FileTaskQueue(DiskTaskRunner runner, Threads replayThreads) {
+        this.runner = runner;
+        this.replayThreads = replayThreads;
     }
 
     /** Runs {@code task} after all earlier ones, and then {@code onCompletion} on the event loop. */
-    void submitTask(StorageContext.DiskTask task, Runnable onCompletion) {
+    void submitTask(DiskTask task, Runnable onCompletion) {
         submitWrite(null, task, onCompletion);
     }
 
     /** Like {@link #submitTask}, for a task that writes only {@code file}. Replay overlaps it with the writes of other files. */
-    void submitWrite(@Nullable SegmentFile file, StorageContext.DiskTask task, Runnable onCompletion) {
+    void submitWrite(@Nullable SegmentFile file, DiskTask task, Runnable onCompletion) {
         if (!isPaused) {
-            context.runOrStop(context.segmentWorker(), task, onCompletion);
+            runner.runOrStop(task, onCompletion);
         } else {
             deferredTasks.add(new DeferredTask(file, task, onCompletion));
         }
@@ -98,7 +101,7 @@ final class FileTaskQueue {
                 return true;
             });
         }
-        context.environment().threads().runAll(threadTasks);
+        replayThreads.runAll(threadTasks);
     }
 
     private static void runTask(DeferredTask deferred) {

@@ -7,29 +7,33 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.IdCodec;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.segment.SegmentFile;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything about one log that a checkpoint stores. It performs no I/O. */
 public final class LogState {
-    final PartitionId partitionId;
-    final Path directory;
-    final List<Segment> segments = new ArrayList<>();
-    List<EpochStart> epochs = List.of();
-    ProducerTable producers = new ProducerTable();
-    int lastEpoch = LogPosition.NO_EPOCH;
-    long endOffset;
-    long highWatermark;
-    long sizeBytes;
+    private final PartitionId partitionId;
+    private final Path directory;
+    private final List<Segment> segments = new ArrayList<>();
+    private final List<LocalSegment> segmentsView = Collections.unmodifiableList(segments);
+    private List<EpochStart> epochs = List.of();
+    private ProducerTable producers = new ProducerTable();
+    private int lastEpoch = LogPosition.NO_EPOCH;
+    private long endOffset;
+    private long highWatermark;
+    private long sizeBytes;
 
     /** The size of the segment that this process closed last, which estimates that of the next. It is not stored. */
-    long lastClosedBytes;
+    private long lastClosedBytes;
 
     LogState(PartitionId partitionId, Path logsDirectory) {
         this.partitionId = partitionId;
@@ -59,7 +63,7 @@ public final class LogState {
     }
 
     public List<String> getFileNames() {
-        return segments.stream().map(segment -> segment.file.getName()).toList();
+        return segments.stream().map(segment -> segment.getFile().getName()).toList();
     }
 
     void writeTo(ByteBuf output) {
@@ -70,9 +74,46 @@ public final class LogState {
         }
         output.writeInt(segments.size());
         for (Segment segment : segments) {
-            segment.summary.writeTo(output.writeLong(segment.file.getFileId()).writeBoolean(segment.isClosed));
+            segment.getSummary()
+                    .writeTo(output.writeLong(segment.getFile().getFileId()).writeBoolean(segment.isClosed()));
         }
         producers.writeTo(output, endOffset, highWatermark);
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
+    List<LocalSegment> getSegments() {
+        return segmentsView;
+    }
+
+    Segment getLastSegment() {
+        return segments.getLast();
+    }
+
+    List<EpochStart> getEpochs() {
+        return epochs;
+    }
+
+    ProducerTable getProducers() {
+        return producers;
+    }
+
+    int getLastEpoch() {
+        return lastEpoch;
+    }
+
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    long getHighWatermark() {
+        return highWatermark;
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
     }
 
     long getStartOffset() {
@@ -81,7 +122,7 @@ public final class LogState {
 
     @Nullable
     Segment getOpenSegment() {
-        return segments.isEmpty() || segments.getLast().isClosed ? null : segments.getLast();
+        return segments.isEmpty() || segments.getLast().isClosed() ? null : segments.getLast();
     }
 
     @Nullable
@@ -113,6 +154,23 @@ public final class LogState {
         return segment;
     }
 
+    /** Adds the batch at {@code index} of {@code buffer}, which has its final offsets, to the open segment. */
+    void addBatch(ByteBuf buffer, int index, int indexIntervalBytes) {
+        Segment segment = segments.getLast();
+        segment.getSummary().addBatch(buffer, index, indexIntervalBytes);
+        endOffset = segment.getEndOffset();
+        sizeBytes += RecordBatches.getSizeBytes(buffer, index);
+    }
+
+    void closeLastSegment() {
+        segments.getLast().markClosed();
+        lastClosedBytes = segments.getLast().getSizeBytes();
+    }
+
+    void advanceHighWatermark(long offset) {
+        highWatermark = Math.max(highWatermark, Math.min(offset, endOffset));
+    }
+
     void addEpochMarker(int epoch) {
         setEpochs(Stream.concat(epochs.stream(), Stream.of(new EpochStart(epoch, endOffset)))
                 .toList());
@@ -139,12 +197,8 @@ public final class LogState {
         List<Segment> removed = removeSegments(retainedCount, segments.size());
         if (reopened != null) {
             Segment last = segments.getLast();
-            last.file.invalidateReaders();
             sizeBytes += reopened.getSizeBytes() - last.getSizeBytes();
-            last.summary = reopened;
-            last.submitted = reopened.createView();
-            last.isClosed = false;
-            last.isTruncated = true;
+            last.truncateTo(reopened);
         }
         setEpochs(getEpochsUpTo(position));
         endOffset = position.endOffset();
@@ -168,7 +222,7 @@ public final class LogState {
     int countClosedSegmentsBelow(long offset) {
         int count = 0;
         while (count < segments.size()
-                && segments.get(count).isClosed
+                && segments.get(count).isClosed()
                 && segments.get(count).getEndOffset() <= offset) {
             count++;
         }
@@ -194,7 +248,7 @@ public final class LogState {
         range.clear();
         for (Segment segment : removed) {
             sizeBytes -= segment.getSizeBytes();
-            segment.file.invalidateReaders();
+            segment.getFile().invalidateReaders();
         }
         return removed;
     }

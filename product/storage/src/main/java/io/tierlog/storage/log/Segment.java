@@ -7,18 +7,16 @@ import java.nio.file.Path;
 
 /** The in-memory state of one segment. Only an open segment has its index on the heap. */
 final class Segment implements LocalSegment {
-    final SegmentFile file;
-    SegmentSummary summary;
+    private final SegmentFile file;
+    private SegmentSummary summary;
 
     /** The batches whose write to the file has been submitted; the totals of all batches once the segment is closed. */
-    SegmentSummary submitted;
+    private SegmentSummary submitted;
 
-    int pendingWriteCount;
-    boolean isClosed;
-    boolean isDamaged;
-
-    /** Whether a truncation has cut or reopened the segment. Replay would write the removed bytes over bypassed batches. */
-    boolean isTruncated;
+    private int pendingWriteCount;
+    private boolean isClosed;
+    private boolean isDamaged;
+    private boolean isTruncated;
 
     /** Creates a segment whose file holds all batches of {@code summary}. */
     Segment(SegmentFile file, SegmentSummary summary, boolean isClosed) {
@@ -76,5 +74,68 @@ final class Segment implements LocalSegment {
     @Override
     public String toString() {
         return summary.toString();
+    }
+
+    SegmentFile getFile() {
+        return file;
+    }
+
+    SegmentSummary getSummary() {
+        return summary;
+    }
+
+    SegmentSummary getSubmittedSummary() {
+        return submitted;
+    }
+
+    long getUnsubmittedBytes() {
+        return summary.getSizeBytes() - submitted.getSizeBytes();
+    }
+
+    /** Returns whether a truncation has cut or reopened the segment. Replay would write the removed bytes over bypassed batches. */
+    boolean isTruncated() {
+        return isTruncated;
+    }
+
+    boolean hasPendingWrites() {
+        return pendingWriteCount > 0;
+    }
+
+    void markAllSubmitted() {
+        submitted = summary.createView();
+    }
+
+    void beginWrite() {
+        pendingWriteCount++;
+    }
+
+    void endWrite() {
+        pendingWriteCount--;
+    }
+
+    /** Drops the index from the heap. The write of the last batches and the footer has been submitted. */
+    void markClosed() {
+        isClosed = true;
+        summary = summary.copyTotals();
+        submitted = summary;
+    }
+
+    /** Makes this the open segment, with only the batches of {@code retained}. */
+    void truncateTo(SegmentSummary retained) {
+        file.invalidateReaders();
+        summary = retained;
+        markAllSubmitted();
+        isClosed = false;
+        isTruncated = true;
+    }
+
+    void markDamaged() {
+        isDamaged = true;
+    }
+
+    /** Invalidates the readers of the old file, so that they do not report its damage again. */
+    void markRepaired() {
+        file.invalidateReaders();
+        isDamaged = false;
     }
 }

@@ -21,8 +21,15 @@ final class SegmentFlusher {
     /** Flushes by age keep the queue short, so that a reader's flush does not wait long. */
     private static final int MAX_BACKGROUND_WRITES = 4;
 
-    private final StorageContext context;
+    /** What a flush needs of one log. */
+    interface CachedLog {
+        TailIndex getTailIndex();
+
+        Segment getLastSegment();
+    }
+
     private final StorageConfig config;
+    private final DiskTaskRunner bypassRunner;
     private final TailRing ring;
     private final SegmentFileWriter writer;
     private final FileTaskQueue tasks;
@@ -32,7 +39,7 @@ final class SegmentFlusher {
     private final LongAdder writeCount;
 
     /** The logs with unflushed batches, in the order of their first ones. */
-    private final LinkedHashSet<DiskLocalLog> unflushedLogs = new LinkedHashSet<>();
+    private final LinkedHashSet<CachedLog> unflushedLogs = new LinkedHashSet<>();
 
     /** The first WAL position of each write in {@link #tasks}, in submission order. */
     private final ArrayDeque<Long> pendingPositions = new ArrayDeque<>();
@@ -46,15 +53,20 @@ final class SegmentFlusher {
 
     private boolean isStarted;
 
-    SegmentFlusher(StorageContext context, TailRing ring, Runnable onSpaceFreed) {
-        this.context = context;
-        this.config = context.config();
-        this.tasks = new FileTaskQueue(context);
+    SegmentFlusher(
+            StorageConfig config,
+            TailRing ring,
+            SegmentFileWriter writer,
+            FileTaskQueue tasks,
+            DiskTaskRunner bypassRunner,
+            Metrics metrics,
+            Runnable onSpaceFreed) {
+        this.config = config;
         this.ring = ring;
-        this.writer =
-                new SegmentFileWriter(context.segmentIo(), config.segmentFiles().maxOpenFiles());
+        this.writer = writer;
+        this.tasks = tasks;
+        this.bypassRunner = bypassRunner;
         this.onSpaceFreed = onSpaceFreed;
-        Metrics metrics = context.environment().metrics();
         writtenBytes =
                 metrics.createCounter("segment_written_bytes_total", "Bytes of batches written to segment files");
         bypassedBytes = metrics.createCounter("wal_bypassed_bytes_total", "Bytes of batches that bypassed the WAL");
@@ -76,20 +88,15 @@ final class SegmentFlusher {
     }
 
     /** During recovery: records that the file of the open segment of {@code log} holds all its batches. */
-    void markFlushed(DiskLocalLog log) {
-        takeUnflushedBytes(log, log.state.segments.getLast());
-        log.tailIndex.removeAllEntries();
-    }
-
-    /** Only a task of {@link #runInOrder} may use the writer. */
-    SegmentFileWriter getWriter() {
-        return writer;
+    void markFlushed(CachedLog log) {
+        takeUnflushedBytes(log, log.getLastSegment());
+        log.getTailIndex().removeAllEntries();
     }
 
     /** Called before a batch is added to the tail index of {@code log}. */
-    void addUnflushedBatch(DiskLocalLog log, int sizeBytes) {
+    void addUnflushedBatch(CachedLog log, int sizeBytes) {
         unflushedBytes += sizeBytes;
-        if (!log.tailIndex.hasUnflushedBatches()) {
+        if (!log.getTailIndex().hasUnflushedBatches()) {
             unflushedLogs.add(log);
         }
     }
@@ -102,7 +109,7 @@ final class SegmentFlusher {
     long getFirstUnflushedPosition() {
         return unflushedLogs.isEmpty()
                 ? Long.MAX_VALUE
-                : unflushedLogs.getFirst().tailIndex.getFirstUnflushedPosition();
+                : unflushedLogs.getFirst().getTailIndex().getFirstUnflushedPosition();
     }
 
     /** Returns the lowest WAL position of a batch that is not in its segment file yet, or {@link Long#MAX_VALUE}. */
@@ -127,9 +134,9 @@ final class SegmentFlusher {
         }
     }
 
-    void flushLog(DiskLocalLog log) {
-        if (log.tailIndex.hasUnflushedBatches()) {
-            submitWrite(log, log.state.segments.getLast(), false);
+    void flushLog(CachedLog log) {
+        if (log.getTailIndex().hasUnflushedBatches()) {
+            submitWrite(log, log.getLastSegment(), false);
         }
     }
 
@@ -139,17 +146,17 @@ final class SegmentFlusher {
      *
      * @return whether any batch bypasses the WAL; only then {@code onDurable} will run
      */
-    boolean startWrites(List<DiskLocalLog> changedLogs, WalWriter wal, Runnable onDurable) {
-        for (DiskLocalLog log : changedLogs) {
-            if (!log.tailIndex.hasUnflushedBatches()) {
+    boolean startWrites(List<? extends CachedLog> changedLogs, WalWriter wal, Runnable onDurable) {
+        for (CachedLog log : changedLogs) {
+            if (!log.getTailIndex().hasUnflushedBatches()) {
                 continue;
             }
-            Segment segment = log.state.segments.getLast();
-            if (log.unsealedBytes < config.wal().bypassBytes() || segment.isTruncated) {
-                if (segment.getSizeBytes() - segment.submitted.getSizeBytes() >= config.getFlushBytes()) {
+            Segment segment = log.getLastSegment();
+            if (log.getTailIndex().getUnsealedBytes() < config.wal().bypassBytes() || segment.isTruncated()) {
+                if (segment.getUnsubmittedBytes() >= config.getFlushBytes()) {
                     flushLog(log);
                 }
-            } else if (segment.pendingWriteCount == 0) {
+            } else if (!segment.hasPendingWrites()) {
                 // With a write pending, the log is not flushed either, so that it can bypass the next frame.
                 startBypassWrite(log, segment, wal, onDurable);
             }
@@ -157,40 +164,31 @@ final class SegmentFlusher {
         return bypassWriteCount > 0;
     }
 
-    /** Closes the open {@code segment} of {@code log}, and moves its index from the heap to the file. */
-    void closeSegment(DiskLocalLog log, Segment segment) {
-        submitWrite(log, segment, true);
-        segment.isClosed = true;
-        segment.summary = segment.summary.copyTotals();
-        segment.submitted = segment.summary;
-        log.state.lastClosedBytes = segment.getSizeBytes();
+    /** Writes the remaining batches and the footer of the open segment of {@code log}. */
+    void flushLastBatches(CachedLog log) {
+        submitWrite(log, log.getLastSegment(), true);
     }
 
-    /** Runs {@code task} after all earlier file changes, and then {@code onCompletion} on the event loop. */
-    void runInOrder(StorageContext.DiskTask task, Runnable onCompletion) {
-        tasks.submitTask(task, onCompletion);
-    }
-
-    private void submitWrite(DiskLocalLog log, Segment segment, boolean isLast) {
-        long[] positions = log.tailIndex.takeUnflushedPositions();
+    private void submitWrite(CachedLog log, Segment segment, boolean isLast) {
+        long[] positions = log.getTailIndex().takeUnflushedPositions();
         SegmentFileWriter.Write write = createWrite(log, segment, positions);
-        SegmentSummary summary = segment.submitted;
+        SegmentSummary summary = segment.getSubmittedSummary();
         boolean isReplayed = !isStarted;
         pendingPositions.add(positions.length == 0 ? Long.MAX_VALUE : positions[0]);
         tasks.submitWrite(
-                segment.file,
+                segment.getFile(),
                 isLast ? () -> writer.writeLastBatches(write, summary) : () -> writer.writeBatches(write, isReplayed),
                 () -> {
-                    segment.pendingWriteCount--;
+                    segment.endWrite();
                     pendingPositions.remove();
                     flushBelow(flushBelowPosition);
                     onSpaceFreed.run();
                 });
     }
 
-    private void startBypassWrite(DiskLocalLog log, Segment segment, WalWriter wal, Runnable onDurable) {
-        bypassedBytes.add(log.unsealedBytes);
-        long[] positions = log.tailIndex.takeUnflushedPositions();
+    private void startBypassWrite(CachedLog log, Segment segment, WalWriter wal, Runnable onDurable) {
+        bypassedBytes.add(log.getTailIndex().getUnsealedBytes());
+        long[] positions = log.getTailIndex().takeUnflushedPositions();
         for (long position : positions) {
             if (position > wal.getSealedPosition()) {
                 wal.bypassBatch(position);
@@ -200,8 +198,8 @@ final class SegmentFlusher {
         tasks.pauseTasks();
         bypassWriteCount++;
         bypassPosition = Math.min(bypassPosition, positions[0]);
-        context.runOrStop(context.bypassWorker(), () -> writer.writeSyncedBatches(write), () -> {
-            segment.pendingWriteCount--;
+        bypassRunner.runOrStop(() -> writer.writeSyncedBatches(write), () -> {
+            segment.endWrite();
             if (--bypassWriteCount == 0) {
                 bypassPosition = Long.MAX_VALUE;
                 onDurable.run();
@@ -210,22 +208,21 @@ final class SegmentFlusher {
         });
     }
 
-    private SegmentFileWriter.Write createWrite(DiskLocalLog log, Segment segment, long[] positions) {
-        long filePosition = segment.submitted.getSizeBytes();
+    private SegmentFileWriter.Write createWrite(CachedLog log, Segment segment, long[] positions) {
+        long filePosition = segment.getSubmittedSummary().getSizeBytes();
         long sizeBytes = takeUnflushedBytes(log, segment);
-        segment.pendingWriteCount++;
+        segment.beginWrite();
         writtenBytes.add(sizeBytes);
         writeCount.increment();
-        return new SegmentFileWriter.Write(segment.file, filePosition, sizeBytes, ring.getBatches(positions));
+        return new SegmentFileWriter.Write(segment.getFile(), filePosition, sizeBytes, ring.getBatches(positions));
     }
 
     /** Counts all batches of {@code segment} as submitted, and returns the size of those that were not. */
-    private long takeUnflushedBytes(DiskLocalLog log, Segment segment) {
-        long sizeBytes = segment.getSizeBytes() - segment.submitted.getSizeBytes();
-        segment.submitted = segment.summary.createView();
+    private long takeUnflushedBytes(CachedLog log, Segment segment) {
+        long sizeBytes = segment.getUnsubmittedBytes();
+        segment.markAllSubmitted();
         unflushedLogs.remove(log);
         unflushedBytes -= sizeBytes;
-        log.unsealedBytes = 0;
         return sizeBytes;
     }
 }

@@ -2,12 +2,19 @@ package io.tierlog.storage.log;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Worker;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
+import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.producer.ProducerTable;
+import io.tierlog.storage.segment.SegmentFileWriter;
+import io.tierlog.storage.segment.SegmentIo;
 import io.tierlog.storage.wal.TailRing;
 import io.tierlog.storage.wal.WalFiles;
+import io.tierlog.storage.wal.WalReader;
 import io.tierlog.storage.wal.WalWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,21 +26,23 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 /** The logs of one shard, with the WAL, the flusher and the checkpointer that they share. */
-public final class ShardLogStore implements LogStore, WalWriter.Listener {
+public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listener, WalCheckpointer.Source {
     /** Producers expire at most this fraction of their expiration time late. */
     private static final int EXPIRATION_STEPS = 64;
 
-    final StorageContext context;
-    final TailRing ring;
-    final WalWriter wal;
-    final SegmentFlusher flusher;
-    final CachedRange cachedRange;
-    final LongAdder cacheMissCount;
-    final LongAdder damagedSegmentCount;
-    long clusterTimeMs = ProducerTable.UNKNOWN_TIME;
-
+    private final StorageConfig config;
+    private final EventLoop loop;
+    private final Disk disk;
+    private final TailRing ring;
+    private final WalWriter wal;
+    private final SegmentFileWriter segmentWriter;
+    private final SegmentFlusher flusher;
+    private final SegmentAccess segmentAccess;
+    private final SegmentChanges segmentChanges;
+    private final CachedRange cachedRange;
     private final Path logsDirectory;
     private final WalFiles walFiles;
     private final WalCheckpointer checkpointer;
@@ -46,6 +55,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     private SyncGroup openGroup = new SyncGroup();
 
     private SyncGroup sealedGroup = new SyncGroup();
+    private long clusterTimeMs = ProducerTable.UNKNOWN_TIME;
     private int nextLogId;
     private long nextFileId;
     private long nextExpirationTimeMs = Long.MIN_VALUE;
@@ -56,41 +66,76 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     private boolean isFlushScheduled;
     private boolean isStarted;
 
-    private static final class SyncGroup {
-        final List<DiskLocalLog> logs = new ArrayList<>();
-        final List<Runnable> tasks = new ArrayList<>();
+    private record SyncGroup(List<SyncGroupMember> logs, List<Runnable> tasks) {
+        SyncGroup() {
+            this(new ArrayList<>(), new ArrayList<>());
+        }
     }
 
-    ShardLogStore(StorageContext context, ShardPaths paths, WalFiles walFiles, Checkpoint checkpoint) {
-        NodeEnvironment environment = context.environment();
-        this.context = context;
+    ShardLogStore(
+            NodeEnvironment environment,
+            StorageConfig config,
+            SegmentIo segmentIo,
+            ShardThreads threads,
+            ShardPaths paths,
+            WalFiles walFiles,
+            Checkpoint checkpoint) {
+        this.config = config;
+        this.loop = threads.loop();
+        this.disk = environment.disk();
         this.logsDirectory = paths.logsDirectory();
         this.walFiles = walFiles;
         this.nextFileId = checkpoint.nextFileId();
         Metrics metrics = environment.metrics();
-        cacheMissCount = metrics.createCounter("tail_cache_misses_total", "Look-ups of batches that are only on disk");
-        damagedSegmentCount = metrics.createCounter("segments_damaged_total", "Local segment files found damaged");
         refusalCount = metrics.createCounter("append_waits_total", "Times that the tail cache or the WAL was full");
-        ring = new TailRing(environment.disk(), context.config());
-        cachedRange = new CachedRange(ring);
+        Function<Worker, DiskTaskRunner> createRunner = worker -> new DiskTaskRunner(
+                worker,
+                loop,
+                error -> environment
+                        .fatalErrorHandler()
+                        .accept(new IOException("A write failed in " + config.directory(), error)));
+        DiskTaskRunner checkpointRunner = createRunner.apply(threads.checkpointWorker());
+        FileTaskQueue fileTasks = new FileTaskQueue(createRunner.apply(threads.segmentWorker()), environment.threads());
+        ring = new TailRing(disk, config);
+        cachedRange = new CachedRange(ring, metrics);
         wal = new WalWriter(
                 environment,
-                context.loop(),
-                context.walWorker(),
+                loop,
+                threads.walWorker(),
                 ring,
                 walFiles,
                 paths.salt(),
-                context.config().segmentFiles().ioBufferBytes(),
+                config.segmentFiles().ioBufferBytes(),
                 this);
-        flusher = new SegmentFlusher(context, ring, this::handleFreedSpace);
-        checkpointer = new WalCheckpointer(context, this, paths.walDirectory(), walFiles, checkpoint.walPosition());
+        segmentWriter = new SegmentFileWriter(segmentIo, config.segmentFiles().maxOpenFiles());
+        flusher = new SegmentFlusher(
+                config,
+                ring,
+                segmentWriter,
+                fileTasks,
+                createRunner.apply(threads.bypassWorker()),
+                metrics,
+                this::handleFreedSpace);
+        segmentAccess = new SegmentAccess(loop, segmentIo, flusher, fileTasks, threads.segmentWorker(), metrics);
+        segmentChanges =
+                new SegmentChanges(segmentIo, segmentWriter, fileTasks, checkpointRunner, environment.random());
+        checkpointer = new WalCheckpointer(
+                config.wal(),
+                loop,
+                this,
+                wal,
+                walFiles,
+                flusher,
+                new CheckpointWriter(disk, paths.walDirectory(), walFiles, segmentWriter, fileTasks, checkpointRunner),
+                metrics,
+                checkpoint.walPosition());
     }
 
     /** Ends recovery: from now on the event loop owns the store. */
     public void start() {
         logs.values().forEach(DiskLocalLog::markRecovered);
         isStarted = true;
-        context.loop().execute(() -> {
+        loop.execute(() -> {
             flusher.startWorker();
             scheduleBackgroundWork();
         });
@@ -99,19 +144,20 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     /** Instead of {@link #start}: makes the segment files durable, closes all files, and returns the final state. */
     public Checkpoint syncAndClose() throws IOException {
         flusher.writeBelow(Long.MAX_VALUE);
-        flusher.getWriter().close();
-        flusher.getWriter().takeUnsyncedPaths().syncAll(context.environment().disk());
+        segmentWriter.close();
+        segmentWriter.takeUnsyncedPaths().syncAll(disk);
         walFiles.close();
         return createCheckpoint();
     }
 
     /** Returns the live state of the logs that the WAL knows. */
+    @Override
     public Checkpoint createCheckpoint() {
         SortedMap<Integer, LogState> states = new TreeMap<>();
         for (DiskLocalLog log : logs.values()) {
-            log.tailIndex.compactEntries(wal.getCachedPosition());
+            log.getTailIndex().compactEntries(wal.getCachedPosition());
             if (log.hasLogId()) {
-                states.put(log.getLogId(), log.state);
+                states.put(log.getLogId(), log.getState());
             }
         }
         return new Checkpoint(wal.getFileEndPosition(), nextFileId, states);
@@ -134,8 +180,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
 
     @Override
     public LocalLog openLog(PartitionId partitionId) {
-        return logs.computeIfAbsent(
-                partitionId, _ -> new DiskLocalLog(this, DiskLocalLog.NO_LOG_ID, createState(partitionId)));
+        return logs.computeIfAbsent(partitionId, _ -> createLog(DiskLocalLog.NO_LOG_ID, createState(partitionId)));
     }
 
     @Override
@@ -164,7 +209,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     public void runWhenSpaceIsFreed(Runnable task) {
         spaceWaiters.add(task);
         if (spaceWaiters.size() == 1) {
-            context.loop().execute(this::handleFreedSpace);
+            loop.execute(this::handleFreedSpace);
         }
     }
 
@@ -177,10 +222,12 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     public void setClusterTimeMs(long timeMs) {
         clusterTimeMs = timeMs;
         if (timeMs >= nextExpirationTimeMs) {
-            long expirationMs = context.config().producerExpiration().toMillis();
+            long expirationMs = config.producerExpiration().toMillis();
             nextExpirationTimeMs = timeMs + expirationMs / EXPIRATION_STEPS;
             for (DiskLocalLog log : logs.values()) {
-                log.state.producers.expireProducers(timeMs, expirationMs, log.state.highWatermark);
+                log.getState()
+                        .getProducers()
+                        .expireProducers(timeMs, expirationMs, log.getState().getHighWatermark());
             }
         }
     }
@@ -197,7 +244,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
 
     @Override
     public boolean startBypassWrites(Runnable onDurable) {
-        return flusher.startWrites(openGroup.logs, wal, onDurable);
+        return flusher.startWrites(openGroup.logs(), wal, onDurable);
     }
 
     @Override
@@ -205,72 +252,95 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         SyncGroup emptyGroup = sealedGroup;
         sealedGroup = openGroup;
         openGroup = emptyGroup;
-        sealedGroup.logs.forEach(DiskLocalLog::sealPosition);
+        sealedGroup.logs().forEach(SyncGroupMember::sealPosition);
         scheduleBackgroundWork();
     }
 
     @Override
     public void onWriteCompleted() {
         // Every position is updated before any listener runs, since a listener may look at other logs.
-        sealedGroup.logs.forEach(DiskLocalLog::confirmSealedPosition);
-        sealedGroup.logs.forEach(DiskLocalLog::notifySynced);
-        sealedGroup.logs.clear();
-        sealedGroup.tasks.forEach(Runnable::run);
-        sealedGroup.tasks.clear();
+        sealedGroup.logs().forEach(SyncGroupMember::confirmSealedPosition);
+        sealedGroup.logs().forEach(SyncGroupMember::notifySynced);
+        sealedGroup.logs().clear();
+        sealedGroup.tasks().forEach(Runnable::run);
+        sealedGroup.tasks().clear();
         handleFreedSpace();
     }
 
     /** Adds a log that the checkpoint or the WAL names. */
     DiskLocalLog restoreLog(int logId, LogState state) {
-        DiskLocalLog log = new DiskLocalLog(this, logId, state);
-        logs.put(state.partitionId, log);
+        DiskLocalLog log = createLog(logId, state);
+        logs.put(state.getPartitionId(), log);
         nextLogId = Math.max(nextLogId, logId + 1);
-        addLogBytes(state.sizeBytes);
+        addLogBytes(state.getSizeBytes());
         return log;
+    }
+
+    TailRing getRing() {
+        return ring;
+    }
+
+    SegmentFlusher getFlusher() {
+        return flusher;
+    }
+
+    void resumeWal(WalReader.Result replayResult) {
+        wal.resumeAt(replayResult);
     }
 
     LogState createState(PartitionId partitionId) {
         return new LogState(partitionId, logsDirectory);
     }
 
-    void removeLog(PartitionId partitionId) {
+    @Override
+    public void removeLog(PartitionId partitionId) {
         logs.remove(partitionId);
     }
 
-    int allocateLogId() {
+    @Override
+    public int allocateLogId() {
         return nextLogId++;
     }
 
-    /** Replay allocates the same ids as the original run, because it creates the same segments in the same order. */
-    long allocateFileId() {
+    @Override
+    public long allocateFileId() {
         return nextFileId++;
     }
 
-    void addLogBytes(long deltaBytes) {
+    @Override
+    public void addLogBytes(long deltaBytes) {
         logBytes.setRelease(logBytes.getPlain() + deltaBytes);
     }
 
-    void addChangedLog(DiskLocalLog log) {
-        openGroup.logs.add(log);
+    @Override
+    public void addChangedLog(SyncGroupMember member) {
+        openGroup.logs().add(member);
     }
 
-    void appendChange(int logId, LogChange change) {
+    @Override
+    public long getClusterTimeMs() {
+        return clusterTimeMs;
+    }
+
+    @Override
+    public void appendChange(int logId, LogChange change) {
         wal.appendChange(LogChange.encodeChange(logId, change));
         if (wal.hasQueuedChanges()) {
             flusher.flushBelow(wal.getEndPosition());
         }
     }
 
-    /** Runs {@code task} when the change that has just been appended is durable; during replay, at once. */
-    void runWhenDurable(Runnable task) {
+    @Override
+    public void runWhenDurable(Runnable task) {
         if (isStarted) {
-            openGroup.tasks.add(task);
+            openGroup.tasks().add(task);
         } else {
             task.run();
         }
     }
 
-    void handleFreedSpace() {
+    @Override
+    public void handleFreedSpace() {
         checkpointer.continueIfFlushed();
         wal.appendQueuedChanges();
         if (refusedBytes < 0 && spaceWaiters.isEmpty()) {
@@ -286,10 +356,15 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         waiters.forEach(Runnable::run);
     }
 
+    private DiskLocalLog createLog(int logId, LogState state) {
+        return new DiskLocalLog(
+                config, this, ring, wal, cachedRange, flusher, segmentAccess, segmentChanges, logId, state);
+    }
+
     private boolean hasSpace(int sizeBytes) {
         return hasRingSpace(sizeBytes)
                 && wal.getFileEndPosition() - checkpointer.getDurablePosition()
-                        < context.config().wal().getMaxBytes();
+                        < config.wal().getMaxBytes();
     }
 
     /** The reserve leaves capacity for the epoch markers and other changes that a caller makes between its check and its append. */
@@ -304,7 +379,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
     }
 
     private void scheduleBackgroundWork() {
-        flusher.flushBelow(wal.getEndPosition() - context.config().getMaxUnflushedBytes() * 5 / 2);
+        flusher.flushBelow(wal.getEndPosition() - config.getMaxUnflushedBytes() * 5 / 2);
         scheduleFlush();
         checkpointer.startIfDue();
     }
@@ -314,7 +389,7 @@ public final class ShardLogStore implements LogStore, WalWriter.Listener {
         if (!isFlushScheduled && flusher.hasUnflushedLogs()) {
             isFlushScheduled = true;
             long position = wal.getEndPosition();
-            context.loop().schedule(context.config().segmentFiles().flushDelay(), () -> {
+            loop.schedule(config.segmentFiles().flushDelay(), () -> {
                 isFlushScheduled = false;
                 flusher.flushBelow(position);
                 scheduleFlush();

@@ -3,11 +3,14 @@ package io.tierlog.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.DamageClassifier;
 import io.tierlog.common.format.Decoder;
-import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.segment.AlignedBufferPool;
+import io.tierlog.storage.segment.SegmentIo;
 import io.tierlog.storage.wal.WalFiles;
 import io.tierlog.storage.wal.WalReader;
 import java.io.IOException;
@@ -36,51 +39,58 @@ public final class ShardRecovery implements WalReader.Handler {
         this.store = store;
     }
 
-    /** Blocking. It throws if a write or sync fails, or if the data has a newer format. */
-    public static Result recoverShard(StorageContext context, ShardPaths paths) throws IOException {
-        Disk disk = context.environment().disk();
+    /** Blocking. It throws for every failure that is not damage, such as an inaccessible file or a newer format. */
+    public static Result recoverShard(
+            NodeEnvironment environment,
+            StorageConfig config,
+            SegmentIo segmentIo,
+            ShardThreads threads,
+            ShardPaths paths)
+            throws IOException {
+        Disk disk = environment.disk();
         if (disk.exists(paths.walDirectory())) {
             // The previous process may have died between a rename and its sync.
             disk.syncDirectory(paths.walDirectory());
         }
-        WalFiles files =
-                new WalFiles(disk, paths.walDirectory(), context.config().wal().fileBytes());
+        WalFiles files = new WalFiles(disk, paths.walDirectory(), config.wal().fileBytes());
         Checkpoint checkpoint;
         try {
             checkpoint = Checkpoint.readFile(disk, paths.walDirectory(), paths.logsDirectory());
-        } catch (NewerVersionException e) {
-            throw e;
         } catch (IOException e) {
-            ShardLogStore empty = new ShardLogStore(context, paths, files, new Checkpoint(0, 0, new TreeMap<>()));
+            if (!DamageClassifier.indicatesDamage(e)) {
+                throw e;
+            }
+            ShardLogStore empty = new ShardLogStore(
+                    environment, config, segmentIo, threads, paths, files, new Checkpoint(0, 0, new TreeMap<>()));
             return new Result(empty, "the checkpoint is unreadable: " + e);
         }
-        return new ShardRecovery(new ShardLogStore(context, paths, files, checkpoint))
-                .replayWal(checkpoint, files, paths.salt());
+        return new ShardRecovery(new ShardLogStore(environment, config, segmentIo, threads, paths, files, checkpoint))
+                .replayWal(checkpoint, files, paths.salt(), segmentIo.buffers());
     }
 
     @Override
     public void releaseBelow(long position) {
-        store.flusher.writeBelow(position);
+        store.getFlusher().writeBelow(position);
     }
 
     @Override
     public void replayBatch(int logId, long highWatermark, long position) throws CorruptDataException {
         DiskLocalLog log = getLog(logId);
-        int index = store.ring.getIndex(position);
-        long baseOffset = RecordBatches.getBaseOffset(store.ring.getBuffer(), index);
-        int epoch = RecordBatches.getLeaderEpoch(store.ring.getBuffer(), index);
+        int index = store.getRing().getIndex(position);
+        long baseOffset = RecordBatches.getBaseOffset(store.getRing().getBuffer(), index);
+        int epoch = RecordBatches.getLeaderEpoch(store.getRing().getBuffer(), index);
         if (baseOffset != log.getEndOffset() || epoch != log.getLastEpoch()) {
             throw new CorruptDataException("A batch of partition=%s has baseOffset=%d and epoch=%d, expected %d and %d"
                     .formatted(log.getPartitionId(), baseOffset, epoch, log.getEndOffset(), log.getLastEpoch()));
         }
         log.advanceHighWatermark(highWatermark);
-        log.applyBatch(position, position - store.ring.getCapacityBytes());
+        log.applyBatch(position, position - store.getRing().getCapacityBytes());
     }
 
     @Override
     public void replayBypassedBatch(int logId, long highWatermark, long position) throws CorruptDataException {
         replayBatch(logId, highWatermark, position);
-        store.flusher.markFlushed(getLog(logId));
+        store.getFlusher().markFlushed(getLog(logId));
     }
 
     @Override
@@ -94,14 +104,15 @@ public final class ShardRecovery implements WalReader.Handler {
         }
     }
 
-    private Result replayWal(Checkpoint checkpoint, WalFiles files, long salt) throws IOException {
+    private Result replayWal(Checkpoint checkpoint, WalFiles files, long salt, AlignedBufferPool buffers)
+            throws IOException {
         checkpoint.logs().forEach((logId, state) -> logsById.put(logId, store.restoreLog(logId, state)));
-        AlignedBufferPool buffers = store.context.segmentIo().buffers();
+
         ByteBuffer scratch = buffers.acquireBuffer();
         try {
             WalReader.Result result =
-                    new WalReader(store.ring, files, salt, scratch, this).replayFrames(checkpoint.walPosition());
-            store.wal.resumeAt(result);
+                    new WalReader(store.getRing(), files, salt, scratch, this).replayFrames(checkpoint.walPosition());
+            store.resumeWal(result);
             return new Result(store, result.damage());
         } finally {
             buffers.releaseBuffer(scratch);

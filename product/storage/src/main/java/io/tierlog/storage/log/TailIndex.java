@@ -14,6 +14,7 @@ final class TailIndex {
 
     private int entryCount;
     private int unflushedCount;
+    private long unsealedBytes;
 
     /** @param cachedPosition the lowest position that the ring holds */
     void addBatch(long position, long baseOffset, long cachedPosition) {
@@ -53,6 +54,19 @@ final class TailIndex {
         return low;
     }
 
+    /** Returns the bytes of the unflushed batches that the next WAL write will cover. */
+    long getUnsealedBytes() {
+        return unsealedBytes;
+    }
+
+    void addUnsealedBytes(int sizeBytes) {
+        unsealedBytes += sizeBytes;
+    }
+
+    void markSealed() {
+        unsealedBytes = 0;
+    }
+
     boolean hasUnflushedBatches() {
         return unflushedCount > 0;
     }
@@ -69,12 +83,14 @@ final class TailIndex {
             positions[index] = getPosition(firstEntry + index);
         }
         unflushedCount = 0;
+        unsealedBytes = 0;
         return positions;
     }
 
     void removeAllEntries() {
         entryCount = 0;
         unflushedCount = 0;
+        unsealedBytes = 0;
     }
 
     /** Removes the entries from {@code offset} on. No batch is unflushed. */

@@ -1,11 +1,12 @@
 package io.tierlog.storage.log;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.common.io.Disk;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
-import io.tierlog.storage.segment.SegmentFileWriter;
+import io.tierlog.storage.WalConfig;
 import io.tierlog.storage.wal.WalFiles;
-import java.nio.file.Path;
+import io.tierlog.storage.wal.WalWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +22,20 @@ final class WalCheckpointer {
     private record Snapshot(
             long ringPosition, long filePosition, ByteBuf payload, List<CompletableFuture<Void>> requests) {}
 
-    private final StorageContext context;
-    private final ShardLogStore store;
-    private final Path walDirectory;
+    /** The logs whose state is written. */
+    interface Source {
+        Checkpoint createCheckpoint();
+
+        void handleFreedSpace();
+    }
+
+    private final WalConfig config;
+    private final EventLoop loop;
+    private final Source source;
+    private final WalWriter wal;
+    private final SegmentFlusher flusher;
+    private final CheckpointWriter writer;
+
     private final WalFiles walFiles;
     private final LongAdder checkpointCount;
     private final List<CompletableFuture<Void>> requests = new ArrayList<>();
@@ -34,13 +46,25 @@ final class WalCheckpointer {
     private @Nullable Timer timer;
     private volatile int fileBytes;
 
-    WalCheckpointer(StorageContext context, ShardLogStore store, Path walDirectory, WalFiles walFiles, long position) {
-        this.context = context;
-        this.store = store;
-        this.walDirectory = walDirectory;
+    WalCheckpointer(
+            WalConfig config,
+            EventLoop loop,
+            Source source,
+            WalWriter wal,
+            WalFiles walFiles,
+            SegmentFlusher flusher,
+            CheckpointWriter writer,
+            Metrics metrics,
+            long position) {
+        this.config = config;
+        this.loop = loop;
+        this.source = source;
+        this.wal = wal;
         this.walFiles = walFiles;
+        this.flusher = flusher;
+        this.writer = writer;
         this.durablePosition = position;
-        checkpointCount = context.environment().metrics().createCounter("checkpoints_total", "Completed checkpoints");
+        checkpointCount = metrics.createCounter("checkpoints_total", "Completed checkpoints");
     }
 
     /** Returns the position from which a start-up would replay the WAL. */
@@ -57,18 +81,18 @@ final class WalCheckpointer {
         CompletableFuture<Void> request = new CompletableFuture<>();
         requests.add(request);
         isDue = true;
-        store.flusher.flushBelow(getFlushPosition());
+        flusher.flushBelow(getFlushPosition());
         startIfDue();
         return request;
     }
 
     /** Called whenever the WAL may be sealed. */
     void startIfDue() {
-        long walBytes = store.wal.getFileEndPosition() - durablePosition;
+        long walBytes = wal.getFileEndPosition() - durablePosition;
         if (isRunning) {
             return;
         }
-        if ((isDue || walBytes >= context.config().wal().checkpointBytes()) && store.wal.isSealed()) {
+        if ((isDue || walBytes >= config.checkpointBytes()) && wal.isSealed()) {
             startCheckpoint();
         } else if (walBytes > 0 || walFiles.hasExcessFiles()) {
             scheduleTimer();
@@ -84,16 +108,19 @@ final class WalCheckpointer {
     void continueIfFlushed() {
         Snapshot snapshot = unflushedSnapshot;
         if (snapshot != null
-                && store.wal.getSyncedPosition() >= snapshot.ringPosition()
-                && store.flusher.getFirstUnflushedPosition() >= snapshot.ringPosition()) {
+                && wal.getSyncedPosition() >= snapshot.ringPosition()
+                && flusher.getFirstUnflushedPosition() >= snapshot.ringPosition()) {
             unflushedSnapshot = null;
-            syncAndWrite(snapshot.filePosition(), snapshot.payload(), snapshot.requests());
+            writer.writeCheckpoint(
+                    snapshot.filePosition(),
+                    snapshot.payload(),
+                    () -> completeCheckpoint(snapshot.filePosition(), snapshot.requests()));
         }
     }
 
     private void scheduleTimer() {
         if (timer == null) {
-            timer = context.loop().schedule(context.config().wal().checkpointInterval(), () -> {
+            timer = loop.schedule(config.checkpointInterval(), () -> {
                 timer = null;
                 isDue = true;
                 startIfDue();
@@ -109,34 +136,16 @@ final class WalCheckpointer {
             timer = null;
         }
 
-        ByteBuf payload = store.createCheckpoint().encodePayload(fileBytes + fileBytes / 4);
+        ByteBuf payload = source.createCheckpoint().encodePayload(fileBytes + fileBytes / 4);
         fileBytes = payload.readableBytes();
-        unflushedSnapshot = new Snapshot(
-                store.wal.getEndPosition(), store.wal.getFileEndPosition(), payload, List.copyOf(requests));
+        unflushedSnapshot =
+                new Snapshot(wal.getEndPosition(), wal.getFileEndPosition(), payload, List.copyOf(requests));
         // Unless a caller waits, the flushes come at their usual pace: all at once, they would delay WAL writes.
         if (!requests.isEmpty()) {
             requests.clear();
-            store.flusher.flushBelow(getFlushPosition());
+            flusher.flushBelow(getFlushPosition());
         }
         continueIfFlushed();
-    }
-
-    private void syncAndWrite(long position, ByteBuf payload, List<CompletableFuture<Void>> servedRequests) {
-        Disk disk = context.environment().disk();
-        store.flusher.runInOrder(
-                () -> {
-                    SegmentFileWriter.UnsyncedPaths paths =
-                            store.flusher.getWriter().takeUnsyncedPaths();
-                    context.runOrStop(
-                            context.checkpointWorker(),
-                            () -> {
-                                paths.syncAll(disk);
-                                Checkpoint.writeFile(disk, walDirectory, payload);
-                                walFiles.recycleFiles(position);
-                            },
-                            () -> completeCheckpoint(position, servedRequests));
-                },
-                () -> {});
     }
 
     private void completeCheckpoint(long position, List<CompletableFuture<Void>> servedRequests) {
@@ -144,7 +153,7 @@ final class WalCheckpointer {
         isRunning = false;
         checkpointCount.increment();
         startIfDue();
-        store.handleFreedSpace();
+        source.handleFreedSpace();
         servedRequests.forEach(request -> request.complete(null));
     }
 }

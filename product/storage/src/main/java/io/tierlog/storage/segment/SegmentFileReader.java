@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.common.format.DamageClassifier;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
@@ -29,26 +29,26 @@ public final class SegmentFileReader implements SegmentReader {
     private final SegmentFile file;
     private final int generation;
     private final SegmentSummary totals;
-    private final Consumer<IOException> damageListener;
+    private final Consumer<IOException> failureListener;
     private final int scanBytes;
     private volatile @Nullable SegmentSummary index;
 
     /**
      * @param totals describes the readable batches
      * @param hasFooter whether the index is in the file, not in {@code totals}
-     * @param damageListener called on the reading thread
+     * @param failureListener called on the reading thread; with a {@link CorruptDataException} only for damage
      */
     public SegmentFileReader(
             SegmentIo io,
             SegmentFile file,
             SegmentSummary totals,
             boolean hasFooter,
-            Consumer<IOException> damageListener) {
+            Consumer<IOException> failureListener) {
         this.io = io;
         this.file = file;
         this.generation = file.getGeneration();
         this.totals = totals;
-        this.damageListener = damageListener;
+        this.failureListener = failureListener;
         this.scanBytes = (int) Math.min(2L * io.indexIntervalBytes(), MAX_SCAN_BYTES);
         this.index = hasFooter ? null : totals;
     }
@@ -111,14 +111,13 @@ public final class SegmentFileReader implements SegmentReader {
         checkGeneration();
         try (DiskFile openFile = io.disk().openFile(file.getPath(), Disk.Mode.READ_DIRECT)) {
             return read.readFrom(openFile);
-        } catch (NewerVersionException e) {
-            throw e;
         } catch (IOException e) {
             checkGeneration();
-            IOException damage =
-                    new CorruptDataException("Segment file %s is damaged: %s".formatted(file.getPath(), e));
-            damageListener.accept(damage);
-            throw damage;
+            IOException failure = DamageClassifier.indicatesDamage(e)
+                    ? new CorruptDataException("Segment file %s is damaged: %s".formatted(file.getPath(), e))
+                    : new IOException("Cannot read segment file %s: %s".formatted(file.getPath(), e), e);
+            failureListener.accept(failure);
+            throw failure;
         }
     }
 

@@ -3,7 +3,7 @@ package io.tierlog.storage.wal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.common.format.DamageClassifier;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the WAL from a checkpoint's position into the {@link TailRing} and replays it. Blocking; used once. */
 public final class WalReader {
-    /** Receives the records of intact frames in order. An {@link IOException} ends the replay as damage. */
+    /** Receives the records of intact frames in order. A {@link CorruptDataException} ends the replay as damage. */
     public interface Handler {
         /** Announces that the ring's bytes below {@code position} will be overwritten. */
         void releaseBelow(long position);
@@ -69,9 +69,10 @@ public final class WalReader {
                 replayFrame();
             }
             checkNoLaterFrame();
-        } catch (NewerVersionException e) {
-            throw e;
         } catch (IOException e) {
+            if (!DamageClassifier.indicatesDamage(e)) {
+                throw e;
+            }
             damage = "the frame at position=%d cannot be replayed: %s".formatted(framePosition, e);
         }
         if (damage == null) {

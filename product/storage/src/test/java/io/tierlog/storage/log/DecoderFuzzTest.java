@@ -35,9 +35,10 @@ class DecoderFuzzTest {
         assertThat(Checkpoint.readFrom(checkpoint.copy(), LOGS_DIRECTORY).encodePayload(0))
                 .isEqualTo(checkpoint);
         List<LogChange> changes = List.of(
-                new LogChange.Create(state.partitionId),
-                new LogChange.Truncate(new LogPosition(1, 6), state.segments.getFirst().summary),
-                new LogChange.Reset(new LogPosition(1, 6), state.producers));
+                new LogChange.Create(state.getPartitionId()),
+                new LogChange.Truncate(
+                        new LogPosition(1, 6), state.getLastSegment().getSummary()),
+                new LogChange.Reset(new LogPosition(1, 6), state.getProducers()));
         FuzzRunner.runSeeds(20_000, seed -> {
             SplittableRandom random = new SplittableRandom(seed);
             decodeMutation(checkpoint, random, input -> Checkpoint.readFrom(input, LOGS_DIRECTORY));
@@ -65,15 +66,14 @@ class DecoderFuzzTest {
     private static LogState createState() {
         LogState state = new LogState(new PartitionId(new UUID(1, 2), 3), LOGS_DIRECTORY);
         state.addEpochMarker(1);
-        SegmentSummary summary = new SegmentSummary(0, 1);
+        state.addSegment(2, new SegmentSummary(0, 1), false);
         for (int offset = 0; offset < 6; offset++) {
             ByteBuf batch = TestBatches.createProducerBatch(offset % 2, 0, offset / 2, 1);
             RecordBatches.assignPosition(batch, 0, offset, 1);
-            summary.addBatch(batch, 0, 100);
-            state.producers.addBatch(batch, 0, 0, 1000, 10);
+            state.addBatch(batch, 0, 100);
+            state.getProducers().addBatch(batch, 0, 0, 1000, 10);
         }
-        state.addSegment(2, summary, false);
-        state.endOffset = summary.getEndOffset();
+
         return state;
     }
 }

@@ -1,0 +1,48 @@
+package io.tierlog.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.io.Disk;
+import io.tierlog.storage.segment.SegmentFileWriter;
+import io.tierlog.storage.wal.WalFiles;
+import java.nio.file.Path;
+
+/** The file operations of a checkpoint, in the order that a power loss requires. */
+final class CheckpointWriter {
+    private final Disk disk;
+    private final Path walDirectory;
+    private final WalFiles walFiles;
+    private final SegmentFileWriter segmentWriter;
+    private final FileTaskQueue fileTasks;
+    private final DiskTaskRunner runner;
+
+    CheckpointWriter(
+            Disk disk,
+            Path walDirectory,
+            WalFiles walFiles,
+            SegmentFileWriter segmentWriter,
+            FileTaskQueue fileTasks,
+            DiskTaskRunner runner) {
+        this.disk = disk;
+        this.walDirectory = walDirectory;
+        this.walFiles = walFiles;
+        this.segmentWriter = segmentWriter;
+        this.fileTasks = fileTasks;
+        this.runner = runner;
+    }
+
+    /** Syncs the segment writes that have been submitted, replaces the checkpoint, and frees the WAL below {@code position}. */
+    void writeCheckpoint(long position, ByteBuf payload, Runnable onCompletion) {
+        fileTasks.submitTask(
+                () -> {
+                    SegmentFileWriter.UnsyncedPaths paths = segmentWriter.takeUnsyncedPaths();
+                    runner.runOrStop(
+                            () -> {
+                                paths.syncAll(disk);
+                                Checkpoint.writeFile(disk, walDirectory, payload);
+                                walFiles.recycleFiles(position);
+                            },
+                            onCompletion);
+                },
+                () -> {});
+    }
+}

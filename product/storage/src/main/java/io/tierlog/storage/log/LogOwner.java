@@ -1,0 +1,34 @@
+package io.tierlog.storage.log;
+
+import io.tierlog.common.PartitionId;
+
+/** What the logs of one shard share: their identifiers, the order of their changes, and the size of all of them. */
+interface LogOwner {
+    int allocateLogId();
+
+    /** Replay allocates the same ids as the original run, because it creates the same segments in the same order. */
+    long allocateFileId();
+
+    long getClusterTimeMs();
+
+    void appendChange(int logId, LogChange change);
+
+    /** Runs {@code task} when the change that has just been appended is durable; during replay, at once. */
+    void runWhenDurable(Runnable task);
+
+    /** Includes the log of {@code member} in the next WAL write. */
+    void addChangedLog(SyncGroupMember member);
+
+    void addLogBytes(long deltaBytes);
+
+    void removeLog(PartitionId partitionId);
+
+    /** A log with changes in one WAL write. The methods are called in this order. */
+    interface SyncGroupMember extends SegmentFlusher.CachedLog {
+        void sealPosition();
+
+        void confirmSealedPosition();
+
+        void notifySynced();
+    }
+}

@@ -1,0 +1,62 @@
+package io.tierlog.storage.log;
+
+import io.tierlog.storage.SegmentRepair;
+import io.tierlog.storage.segment.SegmentFileWriter;
+import io.tierlog.storage.segment.SegmentIo;
+import io.tierlog.storage.segment.SegmentReplacement;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Deletes and repairs the segment files of one shard, in order with their writes. Owned by the shard's event loop. */
+final class SegmentChanges {
+    private final SegmentIo segmentIo;
+    private final SegmentFileWriter writer;
+    private final FileTaskQueue fileTasks;
+    private final DiskTaskRunner repairRunner;
+    private final RandomGenerator random;
+
+    SegmentChanges(
+            SegmentIo segmentIo,
+            SegmentFileWriter writer,
+            FileTaskQueue fileTasks,
+            DiskTaskRunner repairRunner,
+            RandomGenerator random) {
+        this.segmentIo = segmentIo;
+        this.writer = writer;
+        this.fileTasks = fileTasks;
+        this.repairRunner = repairRunner;
+        this.random = random;
+    }
+
+    /**
+     * Deletes the files of {@code segments}, whose removal is durable.
+     *
+     * @param obsoleteDirectory the directory of a deleted log, or null
+     */
+    void deleteFiles(List<Segment> segments, boolean isReusable, @Nullable Path obsoleteDirectory) {
+        fileTasks.submitTask(
+                () -> {
+                    for (Segment segment : segments) {
+                        writer.deleteFile(segment.getFile(), isReusable);
+                    }
+                    if (obsoleteDirectory != null) {
+                        writer.deleteDirectoryIfEmpty(obsoleteDirectory);
+                    }
+                },
+                () -> {});
+    }
+
+    SegmentRepair startRepair(LogState state, Segment segment) {
+        Path path = state.getDirectory()
+                .resolve(segment.getFile().getName() + "." + Long.toHexString(random.nextLong()) + ".tmp");
+        return new FileRepair(
+                repairRunner,
+                fileTasks,
+                writer,
+                segment,
+                new SegmentReplacement(segmentIo, path, segment.getSummary().copyTotals()),
+                segment.isClosed() && segment.equals(state.findSegment(segment.getStartOffset())));
+    }
+}
