@@ -279,6 +279,7 @@ class S3ObjectStoreFaultTest {
         "GET, /node$, ranged GET",
         "GET, list-type, ListObjectsV2",
         "POST, uploads, multipart upload",
+        "POST, uploadId, multipart upload",
         "POST, delete, DeleteObjects"
     })
     void bucketCheckNamesFailingFeature(String method, String uriPattern, String feature) {

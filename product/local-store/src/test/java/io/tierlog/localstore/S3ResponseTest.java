@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tierlog.common.Metrics;
+import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
@@ -113,6 +114,17 @@ class S3ResponseTest {
     void takesOnlyS3sErrorCodeForAMissingObject() {
         assertFailure(404, "<Error><Code>NoSuchKey</Code></Error>", () -> store.getObject("key"), Reason.NOT_FOUND);
         assertFailure(404, "<html><body>No route</body></html>", () -> store.getObject("key"), Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void reportsASkewedRequestTimeAsAClockProblem() {
+        responses.add(new Response(403, "<Error><Code>RequestTimeTooSkewed</Code></Error>"));
+
+        assertThat(BucketCheck.findProblems(store, "node"))
+                .singleElement()
+                .asString()
+                .contains("clock", "RequestTimeTooSkewed")
+                .doesNotContain("credentials");
     }
 
     @Test

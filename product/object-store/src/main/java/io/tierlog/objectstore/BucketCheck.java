@@ -52,13 +52,17 @@ public final class BucketCheck {
                 () -> store.putObject(key, ByteBuffer.wrap(CONTENT)).join())) {
             return;
         }
-        runStep("ranged GET", "s3:GetObject", this::checkRangedRead);
+        boolean readable = runStep("ranged GET", "s3:GetObject", this::checkRangedRead);
         runStep("PUT with If-None-Match", "s3:PutObject", this::checkConditionalWrite);
         runStep(
                 "ListObjectsV2",
                 "s3:ListBucket",
                 () -> store.listObjects(key, null).join());
-        runStep(MULTIPART_FEATURE, "s3:PutObject", this::checkMultipartUpload);
+        runStep(MULTIPART_FEATURE, "s3:PutObject", () -> {
+            if (checkMultipartAbort()) {
+                checkMultipartCompletion(readable);
+            }
+        });
         runStep("DeleteObjects", "s3:DeleteObject", this::checkDeletion);
     }
 
@@ -79,9 +83,10 @@ public final class BucketCheck {
         }
     }
 
-    private void checkMultipartUpload() {
+    /** Returns whether the store accepts parts. */
+    private boolean checkMultipartAbort() {
         MultipartUpload upload = store.createMultipartUpload(key).join();
-        runStep(
+        boolean partAccepted = runStep(
                 MULTIPART_FEATURE,
                 "s3:PutObject",
                 () -> store.uploadPart(upload, 1, ByteBuffer.wrap(CONTENT)).join());
@@ -94,6 +99,26 @@ public final class BucketCheck {
                 MULTIPART_FEATURE,
                 "s3:AbortMultipartUpload",
                 () -> uploads.forEach(open -> store.abortMultipartUpload(open).join()));
+        return partAccepted;
+    }
+
+    /** The key already exists, so only other contents prove that the completion took effect. */
+    private void checkMultipartCompletion(boolean readable) {
+        ByteBuffer content = ByteBuffer.wrap(CONTENT, 1, CONTENT.length - 1);
+        MultipartUpload upload = store.createMultipartUpload(key).join();
+        try {
+            store.completeMultipartUpload(
+                            upload, List.of(store.uploadPart(upload, 1, content).join()))
+                    .join();
+        } catch (CompletionException failure) {
+            store.abortMultipartUpload(upload).handle((_, _) -> upload).join();
+            throw failure;
+        }
+        if (readable && !ByteBuffer.wrap(store.getObject(key).join()).equals(content)) {
+            problems.add(new Problem(
+                    Severity.ERROR,
+                    "The completed multipart upload of key=" + key + " has other bytes than were written"));
+        }
     }
 
     private void checkDeletion() {
@@ -123,6 +148,10 @@ public final class BucketCheck {
                 new Problem(
                         Severity.ERROR,
                         "The credentials are invalid or lack the permission " + permission + ": " + detail);
+            case CLOCK_SKEWED ->
+                new Problem(
+                        Severity.ERROR,
+                        "This machine's clock differs too much from the store's; synchronize both: " + detail);
             case BUCKET_NOT_FOUND -> new Problem(Severity.ERROR, "The bucket does not exist: " + detail);
             case NOT_FOUND, OBJECT_TOO_SHORT ->
                 new Problem(Severity.ERROR, "The bucket lost the probe object: " + detail);

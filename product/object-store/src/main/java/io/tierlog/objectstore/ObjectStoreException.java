@@ -16,6 +16,8 @@ public final class ObjectStoreException extends IOException {
         /** The store reports that the object ends before the requested range does. */
         OBJECT_TOO_SHORT,
         ACCESS_DENIED,
+        /** The store refused the request's signature, because this machine's clock differs too much from its own. */
+        CLOCK_SKEWED,
         THROTTLED,
         TIMED_OUT,
         /** The call has no effect: the caller's circuit breaker rejected it, because the preceding calls failed. */

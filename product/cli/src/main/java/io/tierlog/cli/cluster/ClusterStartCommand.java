@@ -17,6 +17,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -225,12 +226,12 @@ final class ClusterStartCommand extends BaseCommand {
         if (layout.s3Endpoint() == null) {
             return;
         }
+        Map<String, String> storeSettings = new HashMap<>(settings);
+        storeSettings.put("store.bucket", layout.bucket());
+        storeSettings.put("store.endpoint", layout.s3Endpoint().toString());
         S3Config config = new S3Config(
-                layout.bucket(),
-                layout.s3Endpoint(),
-                settings.getOrDefault("store.region", region),
-                EnvironmentVariableCredentialsProvider.create(),
-                S3Config.DEFAULT_BASE_TIMEOUT);
+                NodeConfig.Store.parse(storeSettings).withDefaultRegion(region),
+                EnvironmentVariableCredentialsProvider.create());
         try (ObjectStore store = new S3ObjectStore(config, new Metrics())) {
             List<BucketCheck.Problem> problems = BucketCheck.findProblems(store, "launcher-" + layout.basePort());
             problems.forEach(problem -> printMessage("Bucket check: " + problem.message()));

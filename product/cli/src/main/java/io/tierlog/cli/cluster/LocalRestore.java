@@ -74,14 +74,11 @@ public final class LocalRestore {
         String sessionToken = environment.get("AWS_SESSION_TOKEN");
         return new S3ObjectStore(
                 new S3Config(
-                        config.store().bucket(),
-                        config.store().endpoint(),
-                        config.store().region() != null ? config.store().region() : environment.get("AWS_REGION"),
+                        config.store().withDefaultRegion(environment.get("AWS_REGION")),
                         StaticCredentialsProvider.create(
                                 sessionToken == null
                                         ? AwsBasicCredentials.create(accessKeyId, secretAccessKey)
-                                        : AwsSessionCredentials.create(accessKeyId, secretAccessKey, sessionToken)),
-                        S3Config.DEFAULT_BASE_TIMEOUT),
+                                        : AwsSessionCredentials.create(accessKeyId, secretAccessKey, sessionToken))),
                 new Metrics());
     }
 }

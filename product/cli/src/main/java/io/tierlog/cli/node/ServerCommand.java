@@ -26,6 +26,7 @@ public final class ServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         NodeConfig config = configOption.loadConfig();
+        NativeLibraries.loadLibraries(config.dataDirectory());
         AutoCloseable node = switch (config.role()) {
             case BROKER -> BrokerProcess.start(config);
             case CONTROLLER -> ControllerProcess.start(config);

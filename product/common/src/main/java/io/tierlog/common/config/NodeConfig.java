@@ -58,9 +58,36 @@ public record NodeConfig(
      *
      * @param endpoint null for Amazon S3; otherwise it implies path-style addressing
      * @param region null for the AWS SDK's default
+     * @param caFile the PEM certificates that replace the JVM's trusted authorities for the store
+     * @param encryption the value of the header {@code x-amz-server-side-encryption}, or null to send none
      */
     public record Store(
-            String bucket, @Nullable URI endpoint, @Nullable String region) {}
+            String bucket,
+            @Nullable URI endpoint,
+            @Nullable String region,
+            @Nullable Path caFile,
+            @Nullable String encryption) {
+        public static Store parse(Map<String, String> values) {
+            Store store = new Store(
+                    Settings.STORE_BUCKET.getRequiredValue(values),
+                    Settings.STORE_ENDPOINT.findValue(values).orElse(null),
+                    Settings.STORE_REGION.findValue(values).orElse(null),
+                    Settings.STORE_CA_FILE.findValue(values).orElse(null),
+                    Settings.STORE_SSE.findValue(values).orElse(null));
+            if (store.caFile != null
+                    && store.endpoint != null
+                    && store.endpoint.getScheme().equals("http")) {
+                throw new ConfigException("Invalid setting store.ca.file=%s: store.endpoint=%s does not use TLS"
+                        .formatted(store.caFile, store.endpoint));
+            }
+            return store;
+        }
+
+        /** Returns these settings with {@code defaultRegion}, unless they name a region. */
+        public Store withDefaultRegion(@Nullable String defaultRegion) {
+            return region != null ? this : new Store(bucket, endpoint, defaultRegion, caFile, encryption);
+        }
+    }
 
     /** The {@code scrub.*} settings. */
     public record Scrub(long bytesPerSecond, Duration interval) {}
@@ -109,10 +136,7 @@ public record NodeConfig(
                 Settings.HTTP_PORT.findValue(values).orElse(port + (role == Role.BROKER ? 100 : 2)),
                 SecurityConfig.parse(values),
                 Settings.RACK.findValue(values).orElse(null),
-                new Store(
-                        Settings.STORE_BUCKET.getRequiredValue(values),
-                        Settings.STORE_ENDPOINT.findValue(values).orElse(null),
-                        Settings.STORE_REGION.findValue(values).orElse(null)),
+                Store.parse(values),
                 Settings.LOCAL_CAPACITY_BYTES.findValue(values).orElse(Long.MAX_VALUE),
                 new Scrub(
                         Settings.SCRUB_BYTES_PER_SECOND.findValue(values).orElse(64L << 20),

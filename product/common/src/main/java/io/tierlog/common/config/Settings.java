@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The keys of a node's configuration and the syntax of their values. */
 final class Settings {
@@ -34,6 +35,8 @@ final class Settings {
     static final Setting<URI> STORE_ENDPOINT = new Setting<>("store.endpoint", Settings::parseStoreEndpoint);
     static final Setting<String> STORE_REGION =
             createTextSetting("store.region", "[\\w-]+", "a region name such as us-east-1");
+    static final Setting<Path> STORE_CA_FILE = createPathSetting("store.ca.file");
+    static final Setting<String> STORE_SSE = new Setting<>("store.sse", Settings::parseEncryption);
     static final Setting<Long> LOCAL_CAPACITY_BYTES =
             new Setting<>("local.capacity.bytes", value -> parsePositiveNumber(value, Long.MAX_VALUE));
     static final Setting<Integer> SHARD_COUNT = createIntegerSetting("shard.count", 256);
@@ -79,6 +82,8 @@ final class Settings {
             STORE_BUCKET,
             STORE_ENDPOINT,
             STORE_REGION,
+            STORE_CA_FILE,
+            STORE_SSE,
             LOCAL_CAPACITY_BYTES,
             SCRUB_BYTES_PER_SECOND,
             SCRUB_INTERVAL,
@@ -170,6 +175,13 @@ final class Settings {
             controllers.put(id, address);
         }
         return controllers;
+    }
+
+    private static String parseEncryption(String value) {
+        return Stream.of("AES256", "aws:kms", "aws:kms:dsse")
+                .filter(value::equalsIgnoreCase)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("expected AES256, aws:kms or aws:kms:dsse"));
     }
 
     private static URI parseStoreEndpoint(String value) {

@@ -14,9 +14,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.TlsTrustManagersProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -33,6 +36,7 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     private final S3Config config;
+    private final @Nullable TlsTrustManagersProvider trustManagers;
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("object-store").factory());
 
@@ -53,6 +57,7 @@ final class S3CallExecutor implements AutoCloseable {
 
     S3CallExecutor(S3Config config, Metrics metrics) {
         this.config = config;
+        this.trustManagers = S3Clients.loadTrustManagers(config.store().caFile());
         requestCount = metrics.createCounter("store_requests_total", "Object store calls.");
         errorCount = metrics.createCounter("store_errors_total", "Failed object store calls.");
         throttledCount = metrics.createCounter("store_throttled_total", "Object store calls that were throttled.");
@@ -99,7 +104,7 @@ final class S3CallExecutor implements AutoCloseable {
     ObjectStoreException recordFailure(String operation, String key, Throwable failure) {
         Reason reason = classifyFailure(failure);
         String message = "%s failed (bucket=%s, key=%s, reason=%s): %s"
-                .formatted(operation, config.bucket(), key, reason, describeFailure(failure));
+                .formatted(operation, config.store().bucket(), key, reason, describeFailure(failure));
         errorCount.increment();
         if (reason == Reason.THROTTLED) {
             throttledCount.increment();
@@ -146,7 +151,7 @@ final class S3CallExecutor implements AutoCloseable {
             throw new IllegalStateException("The store client is closed");
         }
         if (client == null) {
-            client = S3Clients.createClient(config);
+            client = S3Clients.createClient(config, trustManagers);
         }
         return client;
     }
@@ -159,7 +164,8 @@ final class S3CallExecutor implements AutoCloseable {
             return switch (response.statusCode()) {
                 case 404 -> classifyNotFound(response);
                 case 416 -> Reason.OBJECT_TOO_SHORT;
-                case 401, 403 -> Reason.ACCESS_DENIED;
+                case 401, 403 ->
+                    getErrorCode(response).equals("RequestTimeTooSkewed") ? Reason.CLOCK_SKEWED : Reason.ACCESS_DENIED;
                 case 429, 503 -> Reason.THROTTLED;
                 default -> response.isThrottlingException() ? Reason.THROTTLED : Reason.UNAVAILABLE;
             };
@@ -172,17 +178,24 @@ final class S3CallExecutor implements AutoCloseable {
 
     /** A 404 without S3's code for a missing key or upload may come from a proxy, and proves no absence. */
     private static Reason classifyNotFound(S3Exception response) {
-        String errorCode = response.awsErrorDetails() == null
-                ? null
-                : response.awsErrorDetails().errorCode();
-        return switch (String.valueOf(errorCode)) {
+        return switch (getErrorCode(response)) {
             case "NoSuchKey", "NoSuchUpload" -> Reason.NOT_FOUND;
             case "NoSuchBucket" -> Reason.BUCKET_NOT_FOUND;
             default -> Reason.UNAVAILABLE;
         };
     }
 
+    static String getErrorCode(S3Exception response) {
+        return response.awsErrorDetails() == null
+                ? ""
+                : Objects.requireNonNullElse(response.awsErrorDetails().errorCode(), "");
+    }
+
     private static String describeFailure(Throwable failure) {
+        if (failure instanceof SdkClientException && failure.getCause() instanceof SSLHandshakeException handshake) {
+            return "The TLS handshake failed; store.ca.file names a private certificate authority: "
+                    + handshake.getMessage();
+        }
         if (failure instanceof S3Exception response && response.awsErrorDetails() != null) {
             return "HTTP %d %s: %s"
                     .formatted(

@@ -1,10 +1,23 @@
 package io.tierlog.objectstore.s3;
 
+import io.tierlog.common.config.ConfigException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import javax.net.ssl.TrustManagerFactory;
 import org.apache.hc.core5.http.NoHttpResponseException;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.TlsTrustManagersProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.StandardRetryStrategy;
@@ -15,8 +28,6 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Builds the AWS SDK client. */
 public final class S3Clients {
-    /** Above the sum of the callers' own limits, so that an upload never waits for a connection behind cold reads. */
-    private static final int MAX_CONNECTIONS = 2048;
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -26,10 +37,16 @@ public final class S3Clients {
     private S3Clients() {}
 
     public static S3Client createClient(S3Config config) {
+        return createClient(config, loadTrustManagers(config.store().caFile()));
+    }
+
+    /** Creates a client; {@code trustManagers} is null for the JVM's trusted authorities. */
+    static S3Client createClient(S3Config config, @Nullable TlsTrustManagersProvider trustManagers) {
         S3ClientBuilder builder = S3Client.builder()
                 .credentialsProvider(config.credentialsProvider())
                 .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(MAX_CONNECTIONS)
+                        .maxConnections(config.maxConnections())
+                        .tlsTrustManagersProvider(trustManagers)
                         .connectionTimeout(CONNECT_TIMEOUT)
                         .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
                         .socketTimeout(config.baseTimeout().multipliedBy(2)))
@@ -40,13 +57,37 @@ public final class S3Clients {
                 .addPlugin(LegacyMd5Plugin.create())
                 .putAuthScheme(new ChecksummedPayloadAuthScheme())
                 .overrideConfiguration(override -> override.retryStrategy(createRetryStrategy()));
-        if (config.endpoint() != null) {
-            builder.endpointOverride(config.endpoint()).forcePathStyle(true);
+        if (config.store().endpoint() != null) {
+            builder.endpointOverride(config.store().endpoint()).forcePathStyle(true);
         }
-        if (config.region() != null) {
-            builder.region(Region.of(config.region()));
+        if (config.store().region() != null) {
+            builder.region(Region.of(config.store().region()));
         }
         return builder.build();
+    }
+
+    /** Reads {@code store.ca.file}, or throws {@link ConfigException}. */
+    static @Nullable TlsTrustManagersProvider loadTrustManagers(@Nullable Path caFile) {
+        if (caFile == null) {
+            return null;
+        }
+        try (InputStream input = Files.newInputStream(caFile)) {
+            KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+            authorities.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                authorities.setCertificateEntry("authority-" + authorities.size(), certificate);
+            }
+            if (authorities.size() == 0) {
+                throw new CertificateException("The file holds no certificate");
+            }
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(authorities);
+            return factory::getTrustManagers;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ConfigException(
+                    "Invalid setting store.ca.file=%s: expected PEM certificates (%s)".formatted(caFile, e), e);
+        }
     }
 
     /** Retries once, and only on a closed connection. Every other failure goes to the caller, which owns the backoff. */

@@ -47,7 +47,7 @@ public final class S3ObjectStore implements ObjectStore {
 
     public S3ObjectStore(S3Config config, Metrics metrics) {
         this.config = config;
-        bucket = config.bucket();
+        bucket = config.store().bucket();
         executor = new S3CallExecutor(config, metrics);
         uploadedBytes = metrics.createCounter("store_uploaded_bytes_total", "Bytes written to the object store.");
         downloadedBytes = metrics.createCounter("store_downloaded_bytes_total", "Bytes read from the object store.");
@@ -55,7 +55,12 @@ public final class S3ObjectStore implements ObjectStore {
 
     /** Returns the store of a node, with credentials from the AWS SDK's usual sources. */
     public static S3ObjectStore create(NodeConfig nodeConfig, Metrics metrics) {
-        return new S3ObjectStore(S3Config.createForNode(nodeConfig, System.getenv()), metrics);
+        return create(nodeConfig, metrics, S3Config.DEFAULT_MAX_CONNECTIONS);
+    }
+
+    /** As {@link #create(NodeConfig, Metrics)}, for a process that budgets its file descriptors. */
+    public static S3ObjectStore create(NodeConfig nodeConfig, Metrics metrics, int maxConnections) {
+        return new S3ObjectStore(S3Config.createForNode(nodeConfig, System.getenv(), maxConnections), metrics);
     }
 
     @Override
@@ -74,6 +79,7 @@ public final class S3ObjectStore implements ObjectStore {
             String uploadId = client.createMultipartUpload(request -> request.bucket(bucket)
                             .key(key)
                             .checksumAlgorithm(ChecksumAlgorithm.CRC32_C)
+                            .serverSideEncryption(config.store().encryption())
                             .overrideConfiguration(timeout))
                     .uploadId();
             return new MultipartUpload(key, requireField(uploadId, "UploadId"));
@@ -121,7 +127,7 @@ public final class S3ObjectStore implements ObjectStore {
                         .eTag();
                 requireField(entityTag, "ETag");
             } catch (S3Exception failure) {
-                if (!hasErrorCode(failure, "NoSuchUpload")) {
+                if (!S3CallExecutor.getErrorCode(failure).equals("NoSuchUpload")) {
                     throw failure;
                 }
                 // An upload's key is new, so an existing object is the result of an earlier completion. A repair reads
@@ -141,7 +147,7 @@ public final class S3ObjectStore implements ObjectStore {
                         .uploadId(upload.uploadId())
                         .overrideConfiguration(timeout));
             } catch (S3Exception failure) {
-                if (!hasErrorCode(failure, "NoSuchUpload")) {
+                if (!S3CallExecutor.getErrorCode(failure).equals("NoSuchUpload")) {
                     throw failure;
                 }
             }
@@ -277,6 +283,7 @@ public final class S3ObjectStore implements ObjectStore {
                         request -> request.bucket(bucket)
                                 .key(key)
                                 .ifNoneMatch(ifNoneMatch)
+                                .serverSideEncryption(config.store().encryption())
                                 .checksumCRC32C(encodeChecksum(Checksums.computeCrc32c(body.duplicate())))
                                 .overrideConfiguration(override),
                         createRequestBody(body));
@@ -326,11 +333,6 @@ public final class S3ObjectStore implements ObjectStore {
         return Base64.getEncoder()
                 .encodeToString(
                         ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
-    }
-
-    private static boolean hasErrorCode(S3Exception failure, String errorCode) {
-        return failure.awsErrorDetails() != null
-                && errorCode.equals(failure.awsErrorDetails().errorCode());
     }
 
     private static <T> T requireField(@Nullable T value, String fieldName) throws IOException {

@@ -1,12 +1,17 @@
 package io.tierlog.systemtests.harness;
 
+import io.tierlog.benchmark.compare.TestAuthority;
 import io.tierlog.cli.cluster.PortRange;
+import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.config.SecurityConfig;
 import io.tierlog.objectstore.s3.S3Clients;
+import io.tierlog.objectstore.s3.S3Config;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Map;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -14,9 +19,16 @@ import software.amazon.awssdk.services.s3.S3Client;
 public final class MinioServer implements Closeable {
     private final PortRange ports = PortRange.reserveRange();
     private final ServiceProcess service;
+    private final Path caFile;
 
     public MinioServer(Path directory) throws IOException, InterruptedException {
-        Files.createDirectories(directory);
+        this(directory, null);
+    }
+
+    /** With an {@code authority}, the node serves only TLS, and encrypts the objects whose upload requests it. */
+    public MinioServer(Path directory, TestAuthority authority) throws IOException, InterruptedException {
+        Path certificateDirectory = Files.createDirectories(directory.resolve("certs"));
+        caFile = authority == null ? null : authority.getAuthorityFile();
         ProcessBuilder builder = new ProcessBuilder(
                 Programs.findProgram("minio"),
                 "server",
@@ -24,7 +36,7 @@ public final class MinioServer implements Closeable {
                 "--address",
                 getEndpoint().getAuthority(),
                 "--certs-dir",
-                directory.resolve("certs").toString());
+                certificateDirectory.toString());
         builder.environment()
                 .putAll(Map.of(
                         "MINIO_ROOT_USER", TestCluster.ACCESS_KEY_ID,
@@ -32,8 +44,17 @@ public final class MinioServer implements Closeable {
                         "MINIO_UPDATE", "off",
                         "MINIO_BROWSER", "off",
                         "MINIO_CALLHOME_ENABLE", "off"));
+        if (authority != null) {
+            SecurityConfig.TlsFiles files = authority.issueCertificate("minio");
+            Files.copy(files.certificateFile(), certificateDirectory.resolve("public.crt"));
+            Files.copy(files.keyFile(), certificateDirectory.resolve("private.key"));
+            builder.environment()
+                    .put(
+                            "MINIO_KMS_SECRET_KEY",
+                            "test-key:" + Base64.getEncoder().encodeToString(new byte[32]));
+        }
         service = new ServiceProcess(builder, directory.resolve("node.log"));
-        try (S3Client client = S3Clients.createClient(TestCluster.createS3Config(getEndpoint()))) {
+        try (S3Client client = createClient()) {
             Conditions.waitUntil("MinIO has created the bucket", () -> {
                 client.createBucket(request -> request.bucket(TestCluster.BUCKET));
                 return true;
@@ -41,8 +62,14 @@ public final class MinioServer implements Closeable {
         }
     }
 
+    public S3Client createClient() {
+        return S3Clients.createClient(new S3Config(
+                new NodeConfig.Store(TestCluster.BUCKET, getEndpoint(), S3Config.DEFAULT_ENDPOINT_REGION, caFile, null),
+                TestCluster.createS3Config(getEndpoint()).credentialsProvider()));
+    }
+
     public URI getEndpoint() {
-        return URI.create("http://127.0.0.1:" + ports.getBasePort());
+        return URI.create((caFile == null ? "http" : "https") + "://127.0.0.1:" + ports.getBasePort());
     }
 
     @Override
