@@ -2,6 +2,7 @@ package io.tierlog.broker;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
@@ -31,8 +32,8 @@ public record BrokerConfig(
         TieringConfig tiering,
         int coldResultBytes) {
 
-    /** Returns the production settings for {@code node} in a process that may allocate {@code directMemoryBytes}. */
-    public static BrokerConfig fromNodeConfig(NodeConfig node, long directMemoryBytes) {
+    /** Returns the production settings for {@code node} within the shares of {@code budget}. */
+    public static BrokerConfig fromNodeConfig(NodeConfig node, ProcessBudget budget) {
         OptionalLong capacityBytes = node.localCapacityBytes() == Long.MAX_VALUE
                 ? OptionalLong.empty()
                 : OptionalLong.of(node.localCapacityBytes());
@@ -45,16 +46,15 @@ public record BrokerConfig(
                 new Endpoint(node.advertisedHost(), node.replication().port()),
                 node.rack(),
                 node.replication().compression(),
-                node.shardCount(),
-                StorageConfig.createDefault(
-                                node.dataDirectory(), node.shardCount(), node.producerIdExpiration(), directMemoryBytes)
+                budget.shardCount(),
+                StorageConfig.createDefault(node.dataDirectory(), node.producerIdExpiration(), budget)
                         .limitToCapacity(node.localCapacityBytes()),
                 TieringConfig.createDefault(
                         node.dataDirectory(),
                         capacityBytes,
-                        directMemoryBytes,
+                        budget.direct().tieringBytes(),
                         new ScrubConfig(
                                 node.scrub().bytesPerSecond(), node.scrub().interval())),
-                Math.clamp(directMemoryBytes / 16 / node.shardCount(), 8 << 20, 256 << 20));
+                (int) Math.min(budget.direct().coldResultBytes() * 2 / 5 / budget.shardCount(), 256 << 20));
     }
 }

@@ -5,6 +5,7 @@ import io.netty.util.internal.PlatformDependent;
 import io.tierlog.broker.Broker;
 import io.tierlog.broker.BrokerConfig;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.metadata.access.AccessPolicy;
@@ -39,14 +40,6 @@ public final class BrokerProcess implements AutoCloseable {
     private static final Duration READY_LOG_INTERVAL = Duration.ofSeconds(10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final int MAX_CONNECTIONS = 200_000;
-
-    /** The part of the open file limit that clients may use; segments, replication and the store need the rest. */
-    private static final double CONNECTION_FILE_FRACTION = 0.8;
-
-    /** The part of the direct memory for requests and unwritten responses. */
-    private static final double CLIENT_MEMORY_FRACTION = 0.125;
-
     /** In closing order. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
@@ -56,7 +49,25 @@ public final class BrokerProcess implements AutoCloseable {
     public static BrokerProcess start(NodeConfig config) throws IOException, InterruptedException {
         BrokerProcess process = new BrokerProcess();
         try {
-            process.startComponents(config);
+            ProcessBudget budget = divideProcessLimits(config);
+            process.startComponents(
+                    new NodeConfig(
+                            config.role(),
+                            config.nodeId(),
+                            config.dataDirectory(),
+                            config.controllers(),
+                            config.listenAddress(),
+                            config.advertisedHost(),
+                            config.replication(),
+                            config.httpPort(),
+                            config.security(),
+                            config.rack(),
+                            config.store(),
+                            config.localCapacityBytes(),
+                            config.scrub(),
+                            budget.shardCount(),
+                            config.producerIdExpiration()),
+                    budget);
             return process;
         } catch (IOException | InterruptedException | RuntimeException e) {
             process.close();
@@ -76,7 +87,7 @@ public final class BrokerProcess implements AutoCloseable {
         }
     }
 
-    private void startComponents(NodeConfig config) throws IOException, InterruptedException {
+    private void startComponents(NodeConfig config, ProcessBudget budget) throws IOException, InterruptedException {
         resources.push(DirectoryLock.acquire(config.dataDirectory()));
         // Recovery mostly waits for the disk.
         Thread.ofPlatform().name("codec-preloader").daemon().start(CodecPreloader::preloadCodecs);
@@ -90,11 +101,9 @@ public final class BrokerProcess implements AutoCloseable {
         HttpServer http = HttpServer.start(environment, config, system.getSecurity());
         SecurityServices security = SecurityServices.create(environment, system.getSecurity());
         DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
-        // The JDK has no public API for the effective limit.
-        long directMemoryBytes = PlatformDependent.maxDirectMemory();
         Broker broker = Broker.start(
                 environment,
-                BrokerConfig.fromNodeConfig(config, directMemoryBytes),
+                BrokerConfig.fromNodeConfig(config, budget),
                 store,
                 List.of(descriptionExchange.getService()));
         http.setReadinessCheck(() -> Optional.of("the broker waits for its registration with an active controller"));
@@ -118,7 +127,10 @@ public final class BrokerProcess implements AutoCloseable {
                     services,
                     broker.getLogServices(),
                     broker.getConnectionLoopServices(),
-                    createListenerConfig(broker, directMemoryBytes)));
+                    ListenerConfig.createDefault(
+                            broker.getLogServices().size()
+                                    + broker.getConnectionLoopServices().size(),
+                            budget)));
         } finally {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.push(() -> handOverLeadership(broker));
@@ -155,14 +167,23 @@ public final class BrokerProcess implements AutoCloseable {
         broker.stopGracefully().get(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private static ListenerConfig createListenerConfig(Broker broker, long directMemoryBytes) {
-        int maxConnections = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? (int) Math.min(MAX_CONNECTIONS, system.getMaxFileDescriptorCount() * CONNECTION_FILE_FRACTION)
-                : MAX_CONNECTIONS;
-        return ListenerConfig.createDefault(
-                broker.getLogServices().size()
-                        + broker.getConnectionLoopServices().size(),
-                (long) (directMemoryBytes * CLIENT_MEMORY_FRACTION),
-                maxConnections);
+    private static ProcessBudget divideProcessLimits(NodeConfig config) {
+        // The JDK has no public API for the effective limit.
+        long directMemoryBytes = PlatformDependent.maxDirectMemory();
+        ProcessBudget budget = ProcessBudget.divideLimits(
+                directMemoryBytes,
+                Runtime.getRuntime().maxMemory(),
+                ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                        .getMaxFileDescriptorCount(),
+                config.shardCount());
+        if (budget.shardCount() < config.shardCount()) {
+            LOG.info(
+                    "Lowering shard.count from {} to {}: {} MiB of direct memory hold no more tail caches",
+                    config.shardCount(),
+                    budget.shardCount(),
+                    directMemoryBytes >> 20);
+        }
+        LOG.info("Limits of the process: {}", budget);
+        return budget;
     }
 }

@@ -38,6 +38,7 @@ public final class KafkaServer {
                 config,
                 broker.security().listener(),
                 broker.config().listenAddress(),
+                null,
                 createShards.apply(logServices),
                 createShards.apply(connectionLoopServices));
     }

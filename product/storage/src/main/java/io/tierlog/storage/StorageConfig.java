@@ -2,6 +2,7 @@ package io.tierlog.storage;
 
 import static io.tierlog.common.config.ConfigChecks.checkMinimum;
 
+import io.tierlog.common.config.ProcessBudget;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -29,15 +30,14 @@ public record StorageConfig(
         checkMinimum("maxProducers", maxProducers, 1);
     }
 
-    /** Returns the production defaults; the tail caches of all shards take an eighth of {@code directMemoryBytes}. */
-    public static StorageConfig createDefault(
-            Path directory, int shardCount, Duration producerExpiration, long directMemoryBytes) {
-        int tailCacheMib = Math.clamp(directMemoryBytes / 8 / shardCount / MIB, 64, 512);
+    /** Returns the production defaults within the shares of {@code budget}. */
+    public static StorageConfig createDefault(Path directory, Duration producerExpiration, ProcessBudget budget) {
+        int shardCount = budget.shardCount();
         return new StorageConfig(
                 directory,
                 shardCount,
                 new WalConfig(
-                        /* tailCacheBytes= */ tailCacheMib * MIB,
+                        /* tailCacheBytes= */ budget.tailCacheBytes(),
                         /* fileBytes= */ 32 * MIB,
                         /* checkpointBytes= */ Math.max(128L * MIB, 256L * MIB / shardCount),
                         /* checkpointInterval= */ Duration.ofSeconds(10),
@@ -45,7 +45,7 @@ public record StorageConfig(
                 new SegmentFileConfig(
                         /* ioBufferBytes= */ 2 * MIB,
                         /* indexIntervalBytes= */ 128 * KIB,
-                        /* maxOpenFiles= */ Math.max(64, 2048 / shardCount),
+                        /* maxOpenFiles= */ Math.max(1, budget.descriptors().segmentFiles() / shardCount),
                         /* flushDelay= */ Duration.ofSeconds(5)),
                 new SpareFileConfig(
                         /* minFileBytes= */ 4 * MIB,

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.simulatedio.PowerLossMode;
@@ -52,7 +53,10 @@ class LogStoreTest {
 
     @Test
     void scalesTheWalDownOnlyForASmallCapacity() {
-        StorageConfig config = StorageConfig.createDefault(SimulatedStorage.DIRECTORY, 2, Duration.ofDays(7), 4L << 30);
+        StorageConfig config = StorageConfig.createDefault(
+                SimulatedStorage.DIRECTORY,
+                Duration.ofDays(7),
+                ProcessBudget.divideLimits(4L << 30, 1L << 30, 20_000, 2));
         assertThat(config.limitToCapacity(Long.MAX_VALUE))
                 .usingRecursiveComparison()
                 .ignoringFields("spareFiles.maxBytes")

@@ -29,10 +29,9 @@ public record TieringConfig(
         checkMinimum("maxRangeBytes", coldReads.maxRangeBytes(), chunkBytes);
     }
 
-    /** Returns the production settings, which use about 40% of the process's {@code directMemoryBytes}. */
+    /** Returns the production settings for {@code memoryBytes} of direct memory. */
     public static TieringConfig createDefault(
-            Path dataDirectory, OptionalLong localCapacityBytes, long directMemoryBytes, ScrubConfig scrub) {
-        long memoryBytes = directMemoryBytes * 2 / 5;
+            Path dataDirectory, OptionalLong localCapacityBytes, long memoryBytes, ScrubConfig scrub) {
         long uploadMemoryBytes = Math.clamp(memoryBytes * 3 / 16, 16L * MIB, 512L * MIB);
         long downloadMemoryBytes = Math.clamp(memoryBytes / 8, 8L * MIB, 512L * MIB);
         // The remaining sixteenth is for hedged requests and for the buffers of the encoders.

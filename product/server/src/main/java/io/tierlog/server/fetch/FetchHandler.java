@@ -32,9 +32,6 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
     private static final short FIRST_FOLLOWER_READ_VERSION = 11;
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
-    /** The response limit while the shard's unwritten responses exceed their budget. */
-    private static final int REDUCED_RESPONSE_BYTES = 64 << 10;
-
     private static final int MAX_WAIT_MS = 300_000;
 
     /** Beyond this many partitions in the shard's sessions and waiting fetches, a fetch gets no session and does not wait. */
@@ -176,10 +173,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
 
     private static ReadSession.FetchOptions createOptions(
             RequestContext context, FetchRequestData request, ClientQuotas.@Nullable Account quota, boolean mayWait) {
-        int maxBytes = Math.clamp(
-                request.maxBytes(),
-                0,
-                context.connection().hasResponseBudget() ? MAX_RESPONSE_BYTES : REDUCED_RESPONSE_BYTES);
+        int maxBytes = Math.clamp(request.maxBytes(), 0, context.connection().limitResponseBytes(MAX_RESPONSE_BYTES));
         if (quota != null) {
             // A response of at most one second of the quota keeps the pause after it short.
             maxBytes = (int) Math.min(maxBytes, Math.ceil(quota.bytesPerSecond()));

@@ -7,12 +7,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.tierlog.runtime.security.TlsIdentitySource;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,12 +41,18 @@ public final class ClientConnection {
 
     private static final int MAX_READS_PER_ITERATION = 8;
 
+    /** ApiVersions, the login, Metadata and InitProducerId or FindCoordinator, some of them twice. */
+    private static final int SETUP_REQUEST_COUNT = 10;
+
     private final Channel channel;
     private final InetSocketAddress remoteAddress;
     private final ListenerConfig.ConnectionLimits limits;
     private final FrameReader frames;
     private final ClientSession session;
-    private final ConnectionMemory memory = new ConnectionMemory();
+    private final FrameAdmission admission;
+    private final ConnectionMemory memory;
+    private final ConnectionProgress progress;
+    private final boolean external;
     private final ShardAffinity affinity = new ShardAffinity();
     private final WriteFrequency writeFrequency = new WriteFrequency();
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
@@ -55,7 +61,8 @@ public final class ClientConnection {
     private @Nullable ListenerShard migrationTarget;
     private @Nullable ShardState shardState;
     private State state = State.OPEN;
-    private long lastActivityNanos;
+    private int startedRequestCount;
+    private boolean paced;
     private boolean flushScheduled;
     private boolean throttled;
     private boolean reading = true;
@@ -63,12 +70,17 @@ public final class ClientConnection {
     /** Whether the last Produce request had {@code acks} other than 0. */
     private boolean expectsResponses = true;
 
-    ClientConnection(Channel channel, InetSocketAddress remoteAddress, ListenerShard shard) {
+    ClientConnection(Channel channel, InetSocketAddress remoteAddress, boolean external, ListenerShard shard) {
+        this.external = external;
         this.channel = channel;
         this.remoteAddress = remoteAddress;
         this.shard = shard;
         this.limits = shard.getConfig().connectionLimits();
-        this.frames = new FrameReader(shard.getConfig().frameLimits(), channel.alloc());
+        this.admission = new FrameAdmission(
+                shard.getFrameBudget(), shard.getClock(), () -> this.shard.getEventLoop(), this::scheduleFlush);
+        this.frames = new FrameReader(shard.getConfig().frameLimits(), channel.alloc(), admission);
+        this.memory = new ConnectionMemory(shard.getFrameBudget(), shard.getResponseBudget());
+        this.progress = new ConnectionProgress(channel);
         this.session = new ClientSession(
                 shard.getSecurity().policy(), remoteAddress.getAddress().getHostAddress());
         frames.setSmallFramesOnly(!session.isAuthenticated());
@@ -78,6 +90,11 @@ public final class ClientConnection {
         return remoteAddress;
     }
 
+    /** Returns whether the client connected to {@code external.listen.address}. */
+    public boolean isExternal() {
+        return external;
+    }
+
     public ClientSession getSession() {
         return session;
     }
@@ -85,7 +102,7 @@ public final class ClientConnection {
     /** Lifts the limits on unauthenticated connections. */
     public void markAuthenticated() {
         frames.setSmallFramesOnly(false);
-        shard.markAuthenticated(this);
+        shard.getPendingLogins().removeChannel(channel);
     }
 
     public boolean isClosed() {
@@ -105,9 +122,9 @@ public final class ClientConnection {
         }
     }
 
-    /** Returns whether the shard's unwritten responses are below their limit. */
-    public boolean hasResponseBudget() {
-        return shard.getResponseBudget().hasCapacity();
+    /** Returns how many of {@code requestedBytes} a fetch response may have, given the unwritten responses of the broker. */
+    public int limitResponseBytes(int requestedBytes) {
+        return memory.limitResponseBytes(requestedBytes);
     }
 
     /**
@@ -149,21 +166,27 @@ public final class ClientConnection {
         return remoteAddress.toString();
     }
 
-    /** Hands the accepted channel to its first shard. */
-    void register() {
-        TlsIdentitySource tls = shard.getSecurity().tls();
-        if (tls == null) {
+    /** Hands the channel, which is not registered and has finished any TLS handshake, to its first shard. */
+    void register(@Nullable String certificateName) {
+        if (shard.getSecurity().tls() == null) {
             channel.config().setRecvByteBufAllocator(new ReadBufferSource());
         } else {
-            ClientTlsHandler.addToPipeline(
-                    channel, this, tls, shard.getSecurity().authenticationTimeout());
+            reading = false;
+        }
+        if (certificateName != null) {
+            session.acceptCertificate(certificateName);
+            frames.setSmallFramesOnly(false);
         }
         channel.pipeline().addLast(new ChannelEvents());
         shard.registerChannel(channel);
     }
 
+    Channel getChannel() {
+        return channel;
+    }
+
     void reportInvalidRequest(RuntimeException cause) {
-        shard.reportInvalidRequest(this, cause);
+        shard.getMetrics().reportInvalidRequest(remoteAddress, cause);
     }
 
     boolean awaitsSingleAcknowledgement() {
@@ -182,8 +205,11 @@ public final class ClientConnection {
         try {
             while (!exchanges.isEmpty() && exchanges.getFirst().isComplete()) {
                 Exchange exchange = exchanges.removeFirst();
-                memory.releaseRequest(shard, exchange.chargedBytes);
-                lastActivityNanos = shard.getCoarseNanos();
+                memory.releaseRequest(shard.getRequestBudget(), exchange);
+                if (exchange.pacingRelease != null) {
+                    exchange.pacingRelease.run();
+                }
+                progress.recordProgress();
                 shard.getMetrics().recordResponse(exchange);
                 exchange.writeResponse(writer);
             }
@@ -195,30 +221,48 @@ public final class ClientConnection {
         }
         sendResponses(writer);
         flushScheduled = false;
-        processInput();
+        processInput(false);
         if (migrationTarget != null
                 && exchanges.isEmpty()
                 && memory.getUnwrittenBytes() == 0
                 && !throttled
+                && !admission.isWaiting()
+                && !paced
                 && !flushScheduled) {
             migrateTo(migrationTarget);
         }
     }
 
-    /** Returns the memory of the input that has not become a request since {@code deadlineNanos}. */
-    long getStalledInputBytes(long deadlineNanos) {
+    /** Starts the request that {@link RequestPacer} has held back. */
+    void resumePacedRequest() {
+        paced = false;
+        processInput(true);
+    }
+
+    /** Called once per sweep of the shard; returns the number of consecutive sweeps that have found no progress. */
+    int countSweepsWithoutProgress(Duration sweepInterval) {
         // Only a Produce request waits for the broker; a fetch waits for as long as its client chooses.
-        boolean waitsForServer =
-                throttled || (!exchanges.isEmpty() && exchanges.getFirst().allowsPipelining());
-        return waitsForServer ? 0 : memory.getStalledInputBytes(deadlineNanos);
+        boolean waitsForServer = throttled
+                || paced
+                || admission.isWaiting()
+                || (!exchanges.isEmpty() && exchanges.getFirst().allowsPipelining());
+        return progress.countSweep(sweepInterval, memory.getUnwrittenBytes() > 0, waitsForServer);
     }
 
-    long getStalledOutputBytes(long deadlineNanos) {
-        return memory.getStalledOutputBytes(deadlineNanos);
+    long getReservedInputBytes() {
+        return admission.getReservedBytes();
     }
 
-    boolean isIdleSince(long deadlineNanos) {
-        return lastActivityNanos - deadlineNanos < 0 && exchanges.isEmpty();
+    long getUnreservedInputBytes() {
+        return memory.getInputBytes();
+    }
+
+    long getUnwrittenBytes() {
+        return memory.getUnwrittenBytes();
+    }
+
+    boolean hasRequestInFlight() {
+        return !exchanges.isEmpty();
     }
 
     private void sendResponses(ResponseWriter writer) {
@@ -229,42 +273,54 @@ public final class ClientConnection {
         }
         shard.getMetrics().sentBytes().add(sizeBytes);
         ChannelFuture write = writer.sendTo(channel);
-        if (!write.isDone()) {
-            memory.chargeWrite(shard, sizeBytes);
-            write.addListener(_ -> {
-                memory.releaseWrite(shard, sizeBytes);
-                scheduleFlush();
-            });
+        if (write.isDone()) {
+            memory.recordDrainedWrite(sizeBytes, false);
+            return;
         }
+        memory.chargeWrite(sizeBytes);
+        long startSweepCount = progress.getSweepCount();
+        write.addListener(_ -> {
+            memory.releaseWrite(sizeBytes);
+            memory.recordDrainedWrite(sizeBytes, progress.getSweepCount() - startSweepCount > 1);
+            progress.recordProgress();
+            scheduleFlush();
+        });
     }
 
-    private void processInput() {
+    /** With {@code hasTurn}, the first request starts without consulting {@link RequestPacer}. */
+    private void processInput(boolean hasTurn) {
         try {
             int frameBytes;
-            while ((frameBytes = frames.getCompleteFrameBytes()) != FrameReader.INCOMPLETE && canStartRequest()) {
-                startRequest(frameBytes);
+            boolean skipsPacer = hasTurn;
+            while ((frameBytes = frames.getCompleteFrameBytes()) != FrameReader.INCOMPLETE) {
+                boolean isSlow = admission.classifyFrame(frameBytes) && frames.isProduceFrame();
+                if (!canStartRequest() || (!skipsPacer && !passesPacer(isSlow))) {
+                    break;
+                }
+                skipsPacer = false;
+                startRequest(frameBytes, isSlow);
             }
             boolean hasCompleteFrame = frameBytes != FrameReader.INCOMPLETE;
             if (isClosed() && !hasCompleteFrame) {
-                frames.release();
+                discardInput();
             }
-            boolean hasBudget = shard.getRequestBudget().hasCapacity();
-            boolean hasReadSpace = frames.retainRemainder(hasBudget);
-            boolean needsBudget = !hasReadSpace || (!hasBudget && memory.getInFlightBytes() > 0 && !frames.hasInput());
+            // A throttled client's requests wait in its socket, where they hold none of the broker's memory.
+            frames.retainRemainder(!throttled);
+            boolean needsBudget =
+                    memory.getInFlightBytes() > 0 && !shard.getRequestBudget().hasCapacity() && !frames.hasInput();
             if (needsBudget && !isClosed()) {
                 shard.awaitRequestBudget(this);
             }
-            // A throttled client's requests wait in its socket, where they hold none of the shard's memory.
-            setReading(!hasCompleteFrame && !needsBudget && !throttled);
+            setReading(!hasCompleteFrame && !needsBudget && !throttled && !admission.isWaiting());
         } catch (RuntimeException e) {
             reportInvalidRequest(e);
             close();
         }
-        memory.setInputBytes(shard, frames.getPrivateBytes());
+        memory.setInputBytes(shard.getRequestBudget(), frames.getUnreservedBytes());
     }
 
     private boolean canStartRequest() {
-        if (throttled || migrationTarget != null || memory.getUnwrittenBytes() >= limits.maxUnwrittenBytes()) {
+        if (throttled || paced || migrationTarget != null || memory.getUnwrittenBytes() >= limits.maxUnwrittenBytes()) {
             return false;
         }
         return exchanges.isEmpty()
@@ -274,15 +330,34 @@ public final class ClientConnection {
                         && memory.getInFlightBytes() < limits.maxRequestBytes());
     }
 
-    private void startRequest(int frameBytes) {
-        // Other requests can wait for as long as their client chooses, so they must not hold the producers' budget.
-        int chargedBytes = frames.isProduceFrame() ? frameBytes + ConnectionMemory.TRACKING_BYTES : 0;
+    private boolean passesPacer(boolean isSlowProduce) {
+        if (isSlowProduce) {
+            paced = !shard.getPacer().admitBacklogRequest(this);
+        } else if (!session.isAuthenticated()
+                || (startedRequestCount < SETUP_REQUEST_COUNT && !frames.isProduceFrame())) {
+            paced = !shard.getPacer().admitSetupRequest(this);
+        }
+        return !paced;
+    }
+
+    private void startRequest(int frameBytes, boolean isSlowProduce) {
+        boolean isProduce = frames.isProduceFrame();
+        int reservedBytes = Math.min(frameBytes, admission.getReservedBytes());
         ByteBuf frame = frames.takeFrame(frameBytes);
         try {
             short apiKey = frame.getShort(frame.readerIndex());
             Exchange exchange = shard.getProcessor().parseRequest(this, frame);
-            exchange.chargedBytes = chargedBytes;
-            memory.chargeRequest(shard, chargedBytes);
+            // Other requests can wait for as long as their client chooses, so they must not hold the producers' budget.
+            if (isProduce) {
+                exchange.chargedBytes = frameBytes + ConnectionMemory.TRACKING_BYTES;
+                exchange.reservedBytes = reservedBytes;
+                exchange.reservation = admission.finishFrame(frameBytes);
+                exchange.pacingRelease = isSlowProduce ? shard.getPacer().chargeBacklogRequest(frameBytes) : null;
+                memory.chargeRequest(shard.getRequestBudget(), exchange);
+            } else {
+                admission.cancelFrame();
+            }
+            startedRequestCount = Math.min(startedRequestCount + 1, SETUP_REQUEST_COUNT);
             shard.getMetrics().recordRequest(exchange, apiKey);
             shard.getMetrics().receivedBytes().add(frameBytes);
             exchanges.addLast(exchange);
@@ -303,7 +378,7 @@ public final class ClientConnection {
         migrationTarget = null;
         setReading(false);
         state = State.MIGRATING;
-        memory.setInputBytes(shard, 0);
+        memory.setInputBytes(shard.getRequestBudget(), 0);
         shard.removeConnection(this);
         shard.getMetrics().migratedConnections().increment();
         channel.deregister().addListener(_ -> {
@@ -314,7 +389,8 @@ public final class ClientConnection {
 
     private void discardInput() {
         frames.release();
-        memory.setInputBytes(shard, 0);
+        admission.cancelFrame();
+        memory.setInputBytes(shard.getRequestBudget(), 0);
     }
 
     private void markClosed() {
@@ -333,7 +409,6 @@ public final class ClientConnection {
             if (state == State.MIGRATING) {
                 state = State.OPEN;
             }
-            lastActivityNanos = shard.getCoarseNanos();
             if (!shard.addConnection(ClientConnection.this)) {
                 close();
             } else if (!reading) {
@@ -345,13 +420,22 @@ public final class ClientConnection {
         public void channelRead(ChannelHandlerContext context, Object message) {
             frames.addInput((ByteBuf) message);
             if (isClosed()) {
-                frames.release();
+                discardInput();
             }
             if (state == State.MIGRATING) {
                 // TLS completes a record that it has begun, even after reading was turned off.
-                frames.retainRemainder(true);
+                frames.retainRemainder(false);
             } else {
-                processInput();
+                processInput(false);
+            }
+        }
+
+        /** Unlike {@link #channelRead}, this also follows a read that delivers only a part of a TLS record. */
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            progress.recordProgress();
+            if (state == State.OPEN && !session.isAuthenticated()) {
+                shard.getPendingLogins().recordProgress(channel);
             }
         }
 
@@ -366,7 +450,9 @@ public final class ClientConnection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (cause instanceof IOException) {
+            if (cause.getCause() instanceof SSLException failure) {
+                reportInvalidRequest(TlsHandshake.describeFailure(failure));
+            } else if (cause instanceof IOException) {
                 LOG.debug("The connection of client={} failed: {}", ClientConnection.this, cause.toString());
             } else {
                 LOG.error(

@@ -1,75 +1,89 @@
 package io.tierlog.server.network;
 
 /**
- * The bytes that one connection has charged to its shard's budgets, and the times since which they have made no progress.
- * Owned by that shard. Nothing may be charged while the connection migrates.
+ * The bytes that one connection has charged to the listener's budgets. Owned by the connection's shard. Nothing may be
+ * charged to the shard's request budget while the connection migrates.
  */
 final class ConnectionMemory {
     /** The approximate memory of the objects that track one request or one incomplete write. */
     static final int TRACKING_BYTES = 512;
 
+    /** The limit on a fetch response while the response budget is exhausted. */
+    private static final int MIN_RESPONSE_BYTES = 64 << 10;
+
+    private final FrameBudget frameBudget;
+    private final ResponseBudget responseBudget;
     private long inFlightBytes;
     private int inputBytes;
     private long unwrittenBytes;
-    private long inputStartNanos;
-    private long lastWriteProgressNanos;
+
+    /** A response size that the socket has accepted without a long wait. */
+    private int drainedResponseBytes;
+
+    ConnectionMemory(FrameBudget frameBudget, ResponseBudget responseBudget) {
+        this.frameBudget = frameBudget;
+        this.responseBudget = responseBudget;
+    }
 
     long getInFlightBytes() {
         return inFlightBytes;
+    }
+
+    int getInputBytes() {
+        return inputBytes;
     }
 
     long getUnwrittenBytes() {
         return unwrittenBytes;
     }
 
-    /** Charges a request that starts, which counts as progress of the input. */
-    void chargeRequest(ListenerShard shard, int sizeBytes) {
-        inFlightBytes += sizeBytes;
-        shard.getRequestBudget().addBytes(sizeBytes);
-        inputStartNanos = shard.getCoarseNanos();
+    void chargeRequest(MemoryBudget requestBudget, Exchange exchange) {
+        inFlightBytes += exchange.chargedBytes;
+        requestBudget.addBytes(exchange.chargedBytes - exchange.reservedBytes);
     }
 
-    void releaseRequest(ListenerShard shard, int sizeBytes) {
-        inFlightBytes -= sizeBytes;
-        shard.getRequestBudget().addBytes(-sizeBytes);
+    void releaseRequest(MemoryBudget requestBudget, Exchange exchange) {
+        inFlightBytes -= exchange.chargedBytes;
+        requestBudget.addBytes(exchange.reservedBytes - exchange.chargedBytes);
+        if (exchange.reservation != null) {
+            frameBudget.release(exchange.reservation);
+        }
     }
 
-    /** Replaces the charge for the input that has not become a request. */
-    void setInputBytes(ListenerShard shard, int sizeBytes) {
+    /** Replaces the charge for the input that has not become a request and has no reservation. */
+    void setInputBytes(MemoryBudget requestBudget, int sizeBytes) {
         if (sizeBytes != inputBytes) {
-            if (sizeBytes > inputBytes) {
-                inputStartNanos = shard.getCoarseNanos();
-            }
-            shard.getRequestBudget().addBytes(sizeBytes - inputBytes);
+            requestBudget.addBytes(sizeBytes - inputBytes);
             inputBytes = sizeBytes;
         }
     }
 
     /** Charges a write that the socket has not accepted completely. */
-    void chargeWrite(ListenerShard shard, int sizeBytes) {
-        if (unwrittenBytes == 0) {
-            lastWriteProgressNanos = shard.getCoarseNanos();
+    void chargeWrite(int sizeBytes) {
+        addUnwrittenBytes(sizeBytes + TRACKING_BYTES);
+    }
+
+    void releaseWrite(int sizeBytes) {
+        addUnwrittenBytes(-sizeBytes - TRACKING_BYTES);
+    }
+
+    /** Records that the socket has accepted a write of {@code sizeBytes}. */
+    void recordDrainedWrite(int sizeBytes, boolean wasSlow) {
+        drainedResponseBytes = wasSlow ? 0 : Math.max(drainedResponseBytes, sizeBytes);
+    }
+
+    /** The second half of the response budget is only for sizes that a connection has shown to read quickly. */
+    int limitResponseBytes(int requestedBytes) {
+        long usedBytes = responseBudget.getUsedBytes();
+        if (usedBytes < responseBudget.getLimitBytes() / 2) {
+            return requestedBytes;
         }
-        addUnwrittenBytes(shard, sizeBytes + TRACKING_BYTES);
+        long provenBytes = usedBytes < responseBudget.getLimitBytes() ? 2L * drainedResponseBytes : 0;
+        return (int) Math.min(requestedBytes, Math.max(MIN_RESPONSE_BYTES, provenBytes));
     }
 
-    void releaseWrite(ListenerShard shard, int sizeBytes) {
-        lastWriteProgressNanos = shard.getCoarseNanos();
-        addUnwrittenBytes(shard, -sizeBytes - TRACKING_BYTES);
-    }
-
-    /** Returns the memory of the input, if it has neither grown nor become a request since {@code deadlineNanos}. */
-    long getStalledInputBytes(long deadlineNanos) {
-        return inputStartNanos - deadlineNanos < 0 ? inputBytes : 0;
-    }
-
-    /** Returns the unwritten response bytes, if no write has completed since {@code deadlineNanos}. */
-    long getStalledOutputBytes(long deadlineNanos) {
-        return lastWriteProgressNanos - deadlineNanos < 0 ? unwrittenBytes : 0;
-    }
-
-    private void addUnwrittenBytes(ListenerShard shard, int sizeBytes) {
+    private void addUnwrittenBytes(int sizeBytes) {
         unwrittenBytes += sizeBytes;
-        shard.getResponseBudget().addBytes(sizeBytes);
+        responseBudget.addBytes(sizeBytes);
     }
 }

@@ -1,10 +1,22 @@
 package io.tierlog.server.network;
 
+import org.jspecify.annotations.Nullable;
+
 /** One request in flight and its response. Used on the shard of its connection. */
 public abstract class Exchange {
     private final ClientConnection connection;
     private boolean complete;
     int chargedBytes;
+
+    /** The memory of a frame that took several reads, which is released with the response. */
+    FrameBudget.@Nullable Reservation reservation;
+
+    /** The part of {@link #chargedBytes} that {@link #reservation} covers. */
+    int reservedBytes;
+
+    /** Ends the request's use of the window of {@link RequestPacer}. */
+    @Nullable
+    Runnable pacingRelease;
 
     /** When the request started, or 0 if its latency is not measured. */
     long sampledStartNanos;

@@ -2,6 +2,8 @@ package io.tierlog.server.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -9,17 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the input of one connection into size-prefixed frames. A frame that arrives in one read is a slice of that
- * read's buffer. Otherwise the connection gets a private buffer of the frame's size, and the socket is read directly into
- * it. Owned by the connection's shard.
+ * read's buffer. Otherwise the connection gets a private buffer of the size that {@link FrameAdmission} allows, and the
+ * socket is read directly into it. Owned by the connection's shard.
  */
 final class FrameReader {
     static final int INCOMPLETE = -1;
 
-    /** Frames up to this size are read even when the shard's request budget is exhausted. */
-    static final int SMALL_FRAME_BYTES = 4096;
-
-    /** A private buffer is at most this multiple of the bytes received, so that a size prefix alone reserves nothing. */
-    private static final int MAX_RESERVATION_FACTOR = 16;
+    /** Frames up to this size are read even when the request budgets are exhausted. */
+    static final int SMALL_FRAME_BYTES = FrameAdmission.SMALL_FRAME_BYTES;
 
     /** Space behind a frame for the start of the next. A read that leaves part of it empty shows that the socket is drained. */
     private static final int LOOKAHEAD_BYTES = 256;
@@ -30,17 +29,23 @@ final class FrameReader {
 
     private final ListenerConfig.FrameLimits limits;
     private final ByteBufAllocator allocator;
+    private final FrameAdmission admission;
+
+    /** The input that follows a full {@link #buffer}: TLS and a closed peer deliver input while reading is off. */
+    private final List<ByteBuf> overflow = new ArrayList<>();
 
     /** The unconsumed input, which starts at a frame boundary. */
     private @Nullable ByteBuf buffer;
 
+    private int overflowBytes;
     private int privateBytes;
     private int lastFrameBytes;
     private boolean smallFramesOnly;
 
-    FrameReader(ListenerConfig.FrameLimits limits, ByteBufAllocator allocator) {
+    FrameReader(ListenerConfig.FrameLimits limits, ByteBufAllocator allocator, FrameAdmission admission) {
         this.limits = limits;
         this.allocator = allocator;
+        this.admission = admission;
     }
 
     /** Limits frames to {@link #SMALL_FRAME_BYTES}, for a client that has not authenticated. */
@@ -53,7 +58,7 @@ final class FrameReader {
         if (buffer != null && buffer.isWritable()) {
             return buffer.retain();
         }
-        if (!hasBudget || smallFramesOnly || lastFrameBytes >= LARGE_FRAME_BYTES) {
+        if (buffer != null || !hasBudget || smallFramesOnly || lastFrameBytes >= LARGE_FRAME_BYTES) {
             // What this read receives of a large frame has to be copied.
             return allocator.directBuffer(SMALL_FRAME_BYTES, SMALL_FRAME_BYTES);
         }
@@ -68,10 +73,12 @@ final class FrameReader {
             return;
         }
         if (input != buffer) {
-            ByteBuf target = buffer.writableBytes() >= input.readableBytes()
-                    ? buffer
-                    : moveToPrivateBuffer(buffer, 2 * buffer.readableBytes() + input.readableBytes());
-            target.writeBytes(input);
+            buffer.writeBytes(input, Math.min(buffer.writableBytes(), input.readableBytes()));
+            if (input.isReadable()) {
+                overflow.add(input);
+                overflowBytes += input.readableBytes();
+                return;
+            }
         }
         input.release();
     }
@@ -88,7 +95,7 @@ final class FrameReader {
             throw new InvalidRequestException("Request size=%d is outside the range from %d to %d bytes"
                     .formatted(frameBytes, MIN_FRAME_BYTES, maxFrameBytes));
         }
-        return buffer.readableBytes() - Integer.BYTES >= frameBytes ? frameBytes : INCOMPLETE;
+        return buffer.readableBytes() + overflowBytes - Integer.BYTES >= frameBytes ? frameBytes : INCOMPLETE;
     }
 
     /** Returns whether the next frame, whose prefix has arrived, is a Produce request. */
@@ -97,49 +104,59 @@ final class FrameReader {
         return input.getShort(input.readerIndex() + Integer.BYTES) == ApiKeys.PRODUCE.id;
     }
 
-    /** Consumes the complete next frame and returns a new reference to it. */
+    /** Consumes the complete next frame and returns a new reference to it. Called before {@link FrameAdmission#finishFrame}. */
     ByteBuf takeFrame(int frameBytes) {
         lastFrameBytes = frameBytes;
-        return Objects.requireNonNull(buffer)
-                .skipBytes(Integer.BYTES)
-                .readSlice(frameBytes)
-                .retain();
+        ByteBuf input = Objects.requireNonNull(buffer);
+        if (input.readableBytes() - Integer.BYTES < frameBytes) {
+            input = moveToPrivateBuffer(input, 0);
+        }
+        ByteBuf frame = input.skipBytes(Integer.BYTES).readSlice(frameBytes).retain();
+        // The remainder must not keep a reserved buffer alive after the reservation has ended.
+        if (overflowBytes > 0 || (admission.getReservedBytes() > 0 && input.isReadable())) {
+            moveToPrivateBuffer(input, 0);
+        }
+        return frame;
     }
 
-    /**
-     * Keeps the unconsumed input in a private buffer, with space for more of an incomplete frame if the budget allows.
-     * Returns false if the next read has to wait for the budget.
-     */
-    boolean retainRemainder(boolean hasBudget) {
+    /** Keeps the unconsumed input in a private buffer, with space for more of an incomplete frame if {@code mayGrow}. */
+    void retainRemainder(boolean mayGrow) {
         if (buffer == null || !buffer.isReadable()) {
             release();
-            return true;
+            return;
         }
-        int bufferedBytes = buffer.readableBytes();
         if (getCompleteFrameBytes() != INCOMPLETE) {
             if (privateBytes == 0) {
-                moveToPrivateBuffer(buffer, bufferedBytes);
+                moveToPrivateBuffer(buffer, 0);
             }
-            return true;
+            return;
         }
-        if (privateBytes > 0 && buffer.readerIndex() == 0 && buffer.isWritable()) {
-            return true;
+        boolean isCompact = privateBytes > 0 && buffer.readerIndex() == 0;
+        if (isCompact && buffer.isWritable()) {
+            return;
         }
-        int capacityBytes = computeCapacity(buffer);
-        boolean allowed = hasBudget || capacityBytes <= SMALL_FRAME_BYTES + LOOKAHEAD_BYTES;
-        if (allowed || privateBytes == 0 || buffer.readerIndex() > 0) {
-            moveToPrivateBuffer(buffer, allowed ? capacityBytes : bufferedBytes);
+        if (buffer.readableBytes() < PREFIX_BYTES) {
+            moveToPrivateBuffer(buffer, LOOKAHEAD_BYTES);
+            return;
         }
-        return allowed;
+        int capacityBytes = mayGrow
+                ? admission.reserveCapacity(
+                        Integer.BYTES + buffer.getInt(buffer.readerIndex()), buffer.readableBytes() + overflowBytes)
+                : FrameAdmission.MUST_WAIT;
+        if (capacityBytes != FrameAdmission.MUST_WAIT) {
+            moveToPrivateBuffer(buffer, capacityBytes + LOOKAHEAD_BYTES);
+        } else if (!isCompact) {
+            moveToPrivateBuffer(buffer, 0);
+        }
     }
 
     boolean hasInput() {
         return buffer != null;
     }
 
-    /** Returns the capacity of the private buffer. */
-    int getPrivateBytes() {
-        return privateBytes;
+    /** Returns the memory of the input that no reservation covers. */
+    int getUnreservedBytes() {
+        return Math.max(0, privateBytes + overflowBytes - admission.getReservedBytes());
     }
 
     void release() {
@@ -147,22 +164,30 @@ final class FrameReader {
             buffer.release();
             buffer = null;
         }
+        releaseOverflow();
         privateBytes = 0;
     }
 
-    private int computeCapacity(ByteBuf input) {
-        if (input.readableBytes() < PREFIX_BYTES) {
-            return LOOKAHEAD_BYTES;
+    /** Copies all unconsumed input into one new buffer of at least {@code minCapacityBytes}. */
+    private ByteBuf moveToPrivateBuffer(ByteBuf source, int minCapacityBytes) {
+        int inputBytes = source.readableBytes() + overflowBytes;
+        // The buffer must be able to hold a size prefix, which is never read from the overflow.
+        privateBytes = Math.max(Math.max(minCapacityBytes, PREFIX_BYTES), inputBytes);
+        ByteBuf target = allocator.directBuffer(privateBytes, privateBytes).writeBytes(source);
+        source.release();
+        if (overflowBytes > 0) {
+            overflow.forEach(target::writeBytes);
+            releaseOverflow();
         }
-        long allowedBytes = Math.max((long) MAX_RESERVATION_FACTOR * input.readableBytes(), 2L * lastFrameBytes);
-        return (int) Math.min(Integer.BYTES + input.getInt(input.readerIndex()), allowedBytes) + LOOKAHEAD_BYTES;
+        buffer = target;
+        return target;
     }
 
-    private ByteBuf moveToPrivateBuffer(ByteBuf source, int capacityBytes) {
-        ByteBuf target = allocator.directBuffer(capacityBytes, capacityBytes).writeBytes(source);
-        source.release();
-        buffer = target;
-        privateBytes = capacityBytes;
-        return target;
+    private void releaseOverflow() {
+        if (overflowBytes > 0) {
+            overflow.forEach(ByteBuf::release);
+            overflow.clear();
+            overflowBytes = 0;
+        }
     }
 }

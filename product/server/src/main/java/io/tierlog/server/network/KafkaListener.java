@@ -7,8 +7,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.Metrics;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.runtime.security.TlsIdentitySource;
 import io.tierlog.runtime.system.NettyEventLoop;
 import io.tierlog.runtime.system.NettyTransport;
 import java.io.IOException;
@@ -18,10 +20,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts client connections on its own thread and distributes them over the shards' event loops. */
+/**
+ * Accepts client connections on its own thread and distributes them over the shards' event loops. TLS handshakes run
+ * before that, on event loops of background priority.
+ */
 public final class KafkaListener implements AutoCloseable {
     /** One shard's event loop and the processor of its requests. */
     public record Shard(EventLoop eventLoop, RequestProcessor processor) {}
@@ -43,7 +49,10 @@ public final class KafkaListener implements AutoCloseable {
     private final List<ListenerShard> shards = new ArrayList<>();
 
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final Channel serverChannel = NettyTransport.SERVER_CHANNEL_FACTORY.newChannel();
+    private final List<Channel> serverChannels = new ArrayList<>();
+
+    /** One for each shard, or none without TLS. */
+    private final List<TlsHandshake.Loop> handshakeLoops = new ArrayList<>();
 
     private KafkaListener(
             NodeEnvironment environment,
@@ -56,16 +65,34 @@ public final class KafkaListener implements AutoCloseable {
         this.allocator = environment.allocator();
         this.acceptorLoop = environment.threads().createEventLoop("client-acceptor");
         this.shardCount = requestShards.size();
+        FrameBudget frameBudget = new FrameBudget(config.maxFrameBytes());
+        ResponseBudget responseBudget = new ResponseBudget(config.maxUnwrittenBytes());
         for (Shard shard :
                 Stream.concat(requestShards.stream(), connectionLoops.stream()).toList()) {
             shards.add(new ListenerShard(
-                    shards.size(), shardCount, shards, shard, environment, config, security, metrics));
+                    shards.size(),
+                    shardCount,
+                    shards,
+                    shard,
+                    environment,
+                    config,
+                    security,
+                    metrics,
+                    frameBudget,
+                    responseBudget));
         }
-        environment.metrics().registerGauge("client_connections", "Open client connections", connectionCount::get);
+        TlsIdentitySource tls = security.tls();
+        for (int index = 0; tls != null && index < shardCount; index++) {
+            EventLoop loop = environment.threads().createEventLoop("tls-handshake-" + index);
+            handshakeLoops.add(
+                    new TlsHandshake.Loop(loop, tls, new PendingLogins(security, environment.clock()), metrics));
+            handshakeLoops.getLast().start(config.getSweepInterval());
+        }
+        registerGauges(environment.metrics(), frameBudget, responseBudget);
     }
 
     /**
-     * Listens on {@code address}.
+     * Listens on {@code address}, and on {@code externalAddress} if there is one.
      *
      * @param shards in shard order
      * @param connectionLoops none, or for each shard the loop to which its infrequent writers move
@@ -75,32 +102,51 @@ public final class KafkaListener implements AutoCloseable {
             ListenerConfig config,
             ListenerSecurity security,
             Endpoint address,
+            @Nullable Endpoint externalAddress,
             List<Shard> shards,
             List<Shard> connectionLoops)
             throws IOException {
         KafkaListener listener = new KafkaListener(environment, config, security, shards, connectionLoops);
-        listener.bind(address);
+        listener.shards.forEach(ListenerShard::start);
+        listener.bind(address, false);
+        if (externalAddress != null) {
+            listener.bind(externalAddress, true);
+        }
         return listener;
     }
 
     public int getPort() {
-        return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+        return ((InetSocketAddress) serverChannels.getFirst().localAddress()).getPort();
     }
 
     /** Sends the responses that are ready and closes every connection. Blocks, so it must not run on an event loop. */
     @Override
     public void close() {
-        serverChannel.close().awaitUninterruptibly();
+        serverChannels.forEach(serverChannel -> serverChannel.close().awaitUninterruptibly());
+        handshakeLoops.forEach(TlsHandshake.Loop::close);
         for (ListenerShard shard : shards) {
             NettyEventLoop.unwrap(shard.getEventLoop()).submit(shard::close).awaitUninterruptibly();
         }
     }
 
-    private void bind(Endpoint address) throws IOException {
-        shards.forEach(ListenerShard::start);
+    private void registerGauges(Metrics registry, FrameBudget frameBudget, ResponseBudget responseBudget) {
+        registry.registerGauge("client_connections", "Open client connections", connectionCount::get);
+        registry.registerGauge(
+                ListenerMetrics.REQUEST_BYTES_NAME, ListenerMetrics.REQUEST_BYTES_HELP, frameBudget::getUsedBytes);
+        registry.registerGauge(
+                "client_queued_frames", "Incomplete frames that wait for memory", frameBudget::getQueuedFrameCount);
+        registry.registerGauge(
+                "client_unwritten_bytes",
+                "Response bytes that sockets have not accepted",
+                responseBudget::getUsedBytes);
+    }
+
+    private void bind(Endpoint address, boolean external) throws IOException {
+        Channel serverChannel = NettyTransport.SERVER_CHANNEL_FACTORY.newChannel();
+        serverChannels.add(serverChannel);
         serverChannel.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
         serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-        serverChannel.pipeline().addLast(new Acceptor());
+        serverChannel.pipeline().addLast(new Acceptor(external));
         NettyEventLoop.unwrap(acceptorLoop).register(serverChannel).syncUninterruptibly();
         ChannelFuture bound = serverChannel
                 .bind(new InetSocketAddress(address.host(), address.port()))
@@ -108,13 +154,20 @@ public final class KafkaListener implements AutoCloseable {
         if (!bound.isSuccess()) {
             close();
             throw new IOException(
-                    "Cannot listen on listen.address=%s: %s".formatted(address, bound.cause()), bound.cause());
+                    "Cannot listen on %slisten.address=%s: %s"
+                            .formatted(external ? "external." : "", address, bound.cause()),
+                    bound.cause());
         }
     }
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private final boolean external;
         private int nextShardIndex;
         private boolean atLimit;
+
+        Acceptor(boolean external) {
+            this.external = external;
+        }
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
@@ -135,17 +188,23 @@ public final class KafkaListener implements AutoCloseable {
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
             channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
             ListenerShard shard = shards.get(nextShardIndex);
+            ClientConnection connection =
+                    new ClientConnection(channel, (InetSocketAddress) channel.remoteAddress(), external, shard);
+            if (handshakeLoops.isEmpty()) {
+                connection.register(null);
+            } else {
+                handshakeLoops.get(nextShardIndex).startHandshake(connection);
+            }
             nextShardIndex = (nextShardIndex + 1) % shardCount;
-            new ClientConnection(channel, (InetSocketAddress) channel.remoteAddress(), shard).register();
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             // Without a pause, a persistent failure such as the open file limit would occupy a core.
             LOG.warn("Cannot accept a client connection: {}", cause.toString());
-            serverChannel.config().setAutoRead(false);
+            context.channel().config().setAutoRead(false);
             acceptorLoop.schedule(
-                    ACCEPT_RETRY_DELAY, () -> serverChannel.config().setAutoRead(true));
+                    ACCEPT_RETRY_DELAY, () -> context.channel().config().setAutoRead(true));
         }
     }
 }

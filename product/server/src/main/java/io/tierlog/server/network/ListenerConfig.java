@@ -1,26 +1,33 @@
 package io.tierlog.server.network;
 
+import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.metadata.TopicConfig;
 import java.time.Duration;
 
 /**
- * The limits of the client listener. {@code maxRequestBytes} and {@code maxUnwrittenBytes} apply to each event loop.
+ * The limits of the client listeners.
  *
  * @param maxConnections further connections are closed at once
- * @param maxRequestBytes incomplete frames and Produce requests in flight; at the limit, only small requests of
- *     otherwise idle connections are read
- * @param maxUnwrittenBytes responses that the sockets have not accepted; at the limit, fetches return little data
- * @param stallTimeout while a shard is at one of its limits, a connection that has held memory for this long is closed
- * @param idleTimeout a connection that completes no request for this long, and awaits no response, is closed
+ * @param maxFrameBytes for the broker: frames that take several reads, until their response; see {@link FrameBudget}
+ * @param maxRequestBytes for each event loop: all other input and Produce requests in flight; at the limit, connections
+ *     with a request in flight are not read
+ * @param maxUnwrittenBytes for the broker: responses that the sockets have not accepted; at the limit, fetches return
+ *     little data
+ * @param stallTimeout at one of these limits, a connection that holds input and has moved no byte for this long is
+ *     closed; one that holds responses gets three times as long
+ * @param idleTimeout a connection that moves no byte for this long, and awaits no response, is closed
  */
 public record ListenerConfig(
         int maxConnections,
         FrameLimits frameLimits,
         ConnectionLimits connectionLimits,
+        long maxFrameBytes,
         long maxRequestBytes,
         long maxUnwrittenBytes,
         Duration stallTimeout,
         Duration idleTimeout) {
+    private static final int SWEEPS_PER_STALL_TIMEOUT = 20;
+
     /**
      * The request sizes above which a connection is closed.
      *
@@ -37,20 +44,30 @@ public record ListenerConfig(
      */
     public record ConnectionLimits(int maxRequestCount, int maxRequestBytes, int maxUnwrittenBytes) {}
 
-    /** Returns the limits for a process that may use {@code memoryBytes} for client buffers on all event loops together. */
-    public static ListenerConfig createDefault(int loopCount, long memoryBytes, int maxConnections) {
-        long budgetBytes = memoryBytes / loopCount / 2;
+    /** Returns the limits within the client shares of {@code budget}, for {@code loopCount} event loops. */
+    public static ListenerConfig createDefault(int loopCount, ProcessBudget budget) {
+        long requestBytes = budget.direct().requestBytes();
         return new ListenerConfig(
-                maxConnections,
+                budget.descriptors().clientConnections(),
                 new FrameLimits(
                         /* maxProduceBytes= */ 4 * TopicConfig.MAX_MESSAGE_BYTES_LIMIT, /* maxOtherBytes= */ 8 << 20),
                 new ConnectionLimits(
                         /* maxRequestCount= */ 1024,
                         /* maxRequestBytes= */ 16 << 20,
                         /* maxUnwrittenBytes= */ 256 << 10),
-                /* maxRequestBytes= */ budgetBytes,
-                /* maxUnwrittenBytes= */ budgetBytes,
-                /* stallTimeout= */ Duration.ofSeconds(2),
+                /* maxFrameBytes= */ requestBytes / 8 * 7,
+                /* maxRequestBytes= */ requestBytes / 8 / loopCount,
+                /* maxUnwrittenBytes= */ budget.direct().fetchBytes() * 2 / 3,
+                /* stallTimeout= */ Duration.ofSeconds(10),
                 /* idleTimeout= */ Duration.ofMinutes(10));
+    }
+
+    Duration getSweepInterval() {
+        return stallTimeout.dividedBy(SWEEPS_PER_STALL_TIMEOUT);
+    }
+
+    /** Returns the number of sweeps that {@code timeout} spans. */
+    long countSweeps(Duration timeout) {
+        return timeout.dividedBy(getSweepInterval());
     }
 }

@@ -2,9 +2,13 @@ package io.tierlog.server.network;
 
 import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
+import java.net.SocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The counters of the client listener. Thread-safe. */
 record ListenerMetrics(
@@ -17,7 +21,15 @@ record ListenerMetrics(
         LongAdder rejectedConnections,
         LongAdder invalidRequests,
         LongAdder evictedConnections,
-        LongAdder migratedConnections) {
+        LongAdder migratedConnections,
+        AtomicLong nextLogNanos) {
+    static final String REQUEST_BYTES_NAME = "client_request_bytes";
+    static final String REQUEST_BYTES_HELP = "Incomplete frames and Produce requests in flight";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ListenerMetrics.class);
+
+    /** Bounds the log volume that clients can cause. */
+    private static final long LOG_INTERVAL_NANOS = 500_000_000;
 
     /** Reading the clock twice for every request would show in the cost of small requests. */
     private static final int SAMPLING_INTERVAL = 64;
@@ -37,6 +49,15 @@ record ListenerMetrics(
     void recordResponse(Exchange exchange) {
         if (exchange.sampledStartNanos != 0) {
             produceDuration.recordDuration(System.nanoTime() - exchange.sampledStartNanos);
+        }
+    }
+
+    void reportInvalidRequest(SocketAddress client, RuntimeException cause) {
+        invalidRequests.increment();
+        long nowNanos = System.nanoTime();
+        long dueNanos = nextLogNanos.get();
+        if (nowNanos - dueNanos >= 0 && nextLogNanos.compareAndSet(dueNanos, nowNanos + LOG_INTERVAL_NANOS)) {
+            LOG.warn("Closing the connection of client={} after an invalid request: {}", client, cause.toString());
         }
     }
 
@@ -61,6 +82,7 @@ record ListenerMetrics(
                         "client_invalid_requests_total", "Connections closed because of a malformed request"),
                 metrics.createCounter("client_connections_evicted_total", "Stalled connections closed to free memory"),
                 metrics.createCounter(
-                        "client_connections_migrated_total", "Connections moved to the shard that they write to"));
+                        "client_connections_migrated_total", "Connections moved to the shard that they write to"),
+                new AtomicLong(System.nanoTime()));
     }
 }

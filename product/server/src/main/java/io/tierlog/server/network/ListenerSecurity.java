@@ -10,9 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls null for plaintext
  * @param policy null if clients do not authenticate
- * @param maxUnauthenticatedConnections for each shard; at the limit, the oldest is closed if it has had a tenth of {@code
- *     authenticationTimeout}, and otherwise the new one
- * @param authenticationTimeout the time from the accept to the end of the login
+ * @param maxUnauthenticatedConnections for each event loop; see {@link PendingLogins}
+ * @param authenticationTimeout the time for the TLS handshake, and again for the login
  */
 public record ListenerSecurity(
         @Nullable TlsIdentitySource tls,

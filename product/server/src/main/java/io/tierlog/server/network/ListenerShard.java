@@ -6,18 +6,12 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.runtime.system.NettyEventLoop;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToLongBiFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The client connections of one shard or connection loop, and the memory that they share. Owned by that event loop. */
 final class ListenerShard {
-    private static final Logger LOG = LoggerFactory.getLogger(ListenerShard.class);
-    private static final int SWEEPS_PER_STALL_TIMEOUT = 4;
 
     /**
      * A socket write costs more than all other work for a small request, and one commit can complete hundreds of
@@ -35,11 +29,14 @@ final class ListenerShard {
     private final RequestProcessor processor;
     private final ListenerConfig config;
     private final ListenerSecurity security;
-    private final UnauthenticatedConnections unauthenticatedConnections;
+    private final PendingLogins pendingLogins;
+    private final RequestPacer pacer;
+    private final StallDetector stallDetector;
+    private final FrameBudget frameBudget;
     private final ListenerMetrics metrics;
     private final Clock clock;
     private final MemoryBudget requestBudget;
-    private final MemoryBudget responseBudget;
+    private final ResponseBudget responseBudget;
     private final SharedReadBuffer readBuffer;
     private final ResponseWriter writer;
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
@@ -48,9 +45,7 @@ final class ListenerShard {
     private final ArrayDeque<ClientConnection> immediateFlushQueue = new ArrayDeque<>();
     private final Runnable flushTask = this::flushConnections;
 
-    private long coarseNanos;
     private boolean flushTaskQueued;
-    private boolean invalidRequestLogged;
     private boolean closed;
 
     /** Creates the shard {@code index} of {@code shards}, a list that is complete before the first connection arrives. */
@@ -62,9 +57,11 @@ final class ListenerShard {
             NodeEnvironment environment,
             ListenerConfig config,
             ListenerSecurity security,
-            ListenerMetrics metrics) {
+            ListenerMetrics metrics,
+            FrameBudget frameBudget,
+            ResponseBudget responseBudget) {
         this.security = security;
-        this.unauthenticatedConnections = new UnauthenticatedConnections(security);
+        this.pendingLogins = new PendingLogins(security, environment.clock());
         this.index = index;
         this.shardCount = shardCount;
         this.shards = shards;
@@ -74,21 +71,18 @@ final class ListenerShard {
         this.metrics = metrics;
         this.clock = environment.clock();
         this.requestBudget = new MemoryBudget(config.maxRequestBytes());
-        this.responseBudget = new MemoryBudget(config.maxUnwrittenBytes());
+        this.frameBudget = frameBudget;
+        this.responseBudget = responseBudget;
+        this.pacer = new RequestPacer(eventLoop);
+        this.stallDetector = new StallDetector(config, metrics, requestBudget, frameBudget, responseBudget);
         this.readBuffer = new SharedReadBuffer(environment.allocator());
         this.writer = new ResponseWriter(environment.allocator());
         environment
                 .metrics()
                 .registerGauge(
-                        "client_request_bytes",
-                        "Incomplete frames and Produce requests in flight",
+                        ListenerMetrics.REQUEST_BYTES_NAME,
+                        ListenerMetrics.REQUEST_BYTES_HELP,
                         requestBudget::getUsedBytes);
-        environment
-                .metrics()
-                .registerGauge(
-                        "client_unwritten_bytes",
-                        "Response bytes that sockets have not accepted",
-                        responseBudget::getUsedBytes);
     }
 
     /** Starts the periodic checks. Callable from any thread. */
@@ -105,20 +99,16 @@ final class ListenerShard {
     boolean addConnection(ClientConnection connection) {
         if (!closed
                 && !connection.getSession().isAuthenticated()
-                && !unauthenticatedConnections.addConnection(connection, clock.getMonotonicNanos())) {
+                && !pendingLogins.addChannel(connection.getChannel())) {
             metrics.rejectedConnections().increment();
             return false;
         }
         return !closed && connections.add(connection);
     }
 
-    void markAuthenticated(ClientConnection connection) {
-        unauthenticatedConnections.removeConnection(connection);
-    }
-
     void removeConnection(ClientConnection connection) {
         connections.remove(connection);
-        unauthenticatedConnections.removeConnection(connection);
+        pendingLogins.removeChannel(connection.getChannel());
         budgetWaiters.remove(connection);
     }
 
@@ -134,15 +124,6 @@ final class ListenerShard {
     /** Flushes {@code connection} once the request budget has capacity. */
     void awaitRequestBudget(ClientConnection connection) {
         budgetWaiters.add(connection);
-    }
-
-    void reportInvalidRequest(ClientConnection connection, RuntimeException cause) {
-        metrics.invalidRequests().increment();
-        // One line per sweep interval bounds the log volume that clients can cause.
-        if (!invalidRequestLogged) {
-            invalidRequestLogged = true;
-            LOG.warn("Closing the connection of client={} after an invalid request: {}", connection, cause.toString());
-        }
     }
 
     void close() {
@@ -194,17 +175,24 @@ final class ListenerShard {
         return requestBudget;
     }
 
-    MemoryBudget getResponseBudget() {
+    FrameBudget getFrameBudget() {
+        return frameBudget;
+    }
+
+    PendingLogins getPendingLogins() {
+        return pendingLogins;
+    }
+
+    RequestPacer getPacer() {
+        return pacer;
+    }
+
+    ResponseBudget getResponseBudget() {
         return responseBudget;
     }
 
     SharedReadBuffer getReadBuffer() {
         return readBuffer;
-    }
-
-    /** Returns the monotonic time of the last sweep, which saves a clock read per request. */
-    long getCoarseNanos() {
-        return coarseNanos;
     }
 
     private void queueFlushTask() {
@@ -238,51 +226,11 @@ final class ListenerShard {
         if (closed) {
             return;
         }
-        coarseNanos = clock.getMonotonicNanos();
-        invalidRequestLogged = false;
-        unauthenticatedConnections.closeExpired(coarseNanos);
-        long idleDeadlineNanos = coarseNanos - config.idleTimeout().toNanos();
-        connections.stream()
-                .filter(connection -> connection.isIdleSince(idleDeadlineNanos))
-                .toList()
-                .forEach(ClientConnection::close);
-        if (!requestBudget.hasCapacity()) {
-            evictStalledConnections(requestBudget, ClientConnection::getStalledInputBytes);
-        }
-        if (!responseBudget.hasCapacity()) {
-            evictStalledConnections(responseBudget, ClientConnection::getStalledOutputBytes);
-        }
+        pendingLogins.closeExpiredChannels();
+        stallDetector.closeStalledConnections(connections);
         if (!budgetWaiters.isEmpty()) {
             queueFlushTask();
         }
-        eventLoop.schedule(config.stallTimeout().dividedBy(SWEEPS_PER_STALL_TIMEOUT), this::sweepConnections);
-    }
-
-    /** Closes the largest stalled connections until the stalled ones hold at most half of {@code budget}. */
-    private void evictStalledConnections(
-            MemoryBudget budget, ToLongBiFunction<ClientConnection, Long> stalledBytesFunction) {
-        record Candidate(ClientConnection connection, long stalledBytes) {}
-        Long deadlineNanos = coarseNanos - config.stallTimeout().toNanos();
-        List<Candidate> candidates = connections.stream()
-                .map(connection ->
-                        new Candidate(connection, stalledBytesFunction.applyAsLong(connection, deadlineNanos)))
-                .filter(candidate -> candidate.stalledBytes() > 0)
-                .sorted(Comparator.comparingLong(Candidate::stalledBytes).reversed())
-                .toList();
-        long stalledBytes =
-                candidates.stream().mapToLong(Candidate::stalledBytes).sum();
-        for (Candidate candidate : candidates) {
-            if (stalledBytes <= budget.getLimitBytes() / 2) {
-                break;
-            }
-            LOG.warn(
-                    "Closing the stalled connection of client={}, which holds {} bytes of an exhausted budget of {} bytes",
-                    candidate.connection(),
-                    candidate.stalledBytes(),
-                    budget.getLimitBytes());
-            metrics.evictedConnections().increment();
-            stalledBytes -= candidate.stalledBytes();
-            candidate.connection().close();
-        }
+        eventLoop.schedule(config.getSweepInterval(), this::sweepConnections);
     }
 }

@@ -2,7 +2,7 @@ package io.tierlog.server.network;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Counts the bytes that one shard holds for one purpose. The last charge may exceed the limit. Owned by the shard. */
+/** Counts the request bytes of one shard that have no reservation in the {@link FrameBudget}. The last charge may exceed the limit. Owned by the shard. */
 final class MemoryBudget {
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();

@@ -121,22 +121,80 @@ class KafkaListenerTest {
     }
 
     @Test
-    void delaysLargeRequestsButNotSmallOnesWhileTheShardBudgetIsExhausted() throws Exception {
-        Socket first = connectToFirstShard();
-        Socket second = connectToFirstShard();
-        Socket third = connectToFirstShard();
-        sendBytes(first, encodeFrame(PRODUCE, 1, new byte[BUDGET_BYTES + 1]));
+    void admitsWholeFramesInArrivalOrderWhileTheBudgetIsExhausted() throws Exception {
+        sendBytes(connect(), encodeFrame(PRODUCE, 1, new byte[BUDGET_BYTES + 1]));
         Request holder = server.takeRequest();
-        sendBytes(second, encodeFrame(PRODUCE, 2, new byte[20_000]));
-        assertThat(server.startsAnotherRequest()).isFalse();
-
-        sendBytes(third, encodeFrame(PRODUCE, 3, SMALL));
+        for (int requestId = 2; requestId <= 3; requestId++) {
+            Socket socket = connect();
+            byte[] frame = encodeFrame(PRODUCE, requestId, new byte[BUDGET_BYTES / 2 - 1000 * requestId]);
+            runInBackground(() -> {
+                sendBytes(socket, frame);
+                return null;
+            });
+            int queuedCount = requestId - 1;
+            waitUntil(() -> server.getMetric("client_queued_frames") == queuedCount);
+        }
+        Socket small = connect();
+        sendBytes(small, encodeFrame(PRODUCE, 4, SMALL));
         server.takeRequest().respond(SMALL);
-        readResponse(third, 3);
+        readResponse(small, 4);
 
+        for (int requestId = 2; requestId <= 3; requestId++) {
+            assertThat(server.startsAnotherRequest()).isFalse();
+            holder.respond(SMALL);
+            holder = server.takeRequest();
+            assertThat(holder.requestId).isEqualTo(requestId);
+        }
         holder.respond(SMALL);
-        server.takeRequest().respond(SMALL);
-        readResponse(second, 2);
+    }
+
+    @Test
+    void finishesEverySlowFrameAndServesAFastClientMeanwhile() throws Exception {
+        Socket fast = connect();
+        List<CompletableFuture<Void>> senders = new ArrayList<>();
+        for (int requestId = 1; requestId <= 2; requestId++) {
+            Socket slow = connect();
+            byte[] frame = encodeFrame(PRODUCE, requestId, new byte[3 << 20]);
+            // Each frame exceeds the budget, and the first takes three times the stall timeout.
+            senders.add(runInBackground(() -> {
+                for (int position = 0; position < frame.length; position += 10_000) {
+                    slow.getOutputStream().write(frame, position, Math.min(10_000, frame.length - position));
+                    Thread.sleep(10);
+                }
+                return null;
+            }));
+        }
+        waitUntil(() -> server.getMetric("client_queued_frames") == 1);
+
+        sendBytes(fast, encodeFrame(PRODUCE, 3, new byte[50_000]));
+
+        List<Integer> requestIds = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            Request request = server.takeRequest();
+            requestIds.add(request.requestId);
+            request.respond(SMALL);
+        }
+        assertThat(requestIds).startsWith(3).containsExactlyInAnyOrder(1, 2, 3);
+        senders.forEach(CompletableFuture::join);
+        assertThat(server.getMetric("client_connections_evicted_total")).isZero();
+    }
+
+    @Test
+    void keepsAConnectionThatReadsALargeResponseSlowly() throws Exception {
+        Socket socket = connect();
+        sendBytes(socket, encodeFrame(OTHER, 1, SMALL));
+        server.takeRequest().respond(new byte[16 << 20]);
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        int remainingBytes = input.readInt();
+
+        // At this rate the socket does not become writable within the timeout of 3 s.
+        for (int count = 0; count < 250; count++) {
+            remainingBytes -= input.readNBytes(4096).length;
+            Thread.sleep(20);
+        }
+
+        assertThat(input.readNBytes(remainingBytes).length).isEqualTo(remainingBytes);
+        assertThat(server.getMetric("client_connections_evicted_total")).isZero();
     }
 
     @Test
@@ -289,6 +347,21 @@ class KafkaListenerTest {
     }
 
     @Test
+    void keepsAConnectionWhoseOnlyRequestTakesLongerThanTheIdleTimeout() throws Exception {
+        server.close();
+        server = new ScriptedServer(createConfig(Duration.ofSeconds(2)));
+        Socket socket = connect();
+
+        for (byte value : encodeFrame(PRODUCE, 1, new byte[60])) {
+            socket.getOutputStream().write(value);
+            Thread.sleep(50);
+        }
+
+        server.takeRequest().respond(SMALL);
+        readResponse(socket, 1);
+    }
+
+    @Test
     void acceptsALargeFrameOnlyAfterTheLogin() throws Exception {
         requireAuthentication(Duration.ofMinutes(10));
         Socket anonymous = connect();
@@ -341,6 +414,7 @@ class KafkaListenerTest {
                 new ListenerConfig.FrameLimits(/* maxProduceBytes= */ 8 << 20, /* maxOtherBytes= */ 1_200_000),
                 new ListenerConfig.ConnectionLimits(
                         MAX_CONNECTION_REQUESTS, /* maxRequestBytes= */ 4 << 20, /* maxUnwrittenBytes= */ 256 << 10),
+                BUDGET_BYTES,
                 BUDGET_BYTES,
                 BUDGET_BYTES,
                 Duration.ofSeconds(1),

@@ -175,6 +175,7 @@ final class ScriptedServer implements AutoCloseable {
                         config,
                         security,
                         new Endpoint("127.0.0.1", ThreadLocalRandom.current().nextInt(5000, 9000)),
+                        null,
                         shards.subList(0, 2),
                         shards.subList(2, shards.size()));
             } catch (IOException e) {

@@ -1,0 +1,142 @@
+package io.tierlog.server.network;
+
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.server.network.FrameBudget.Reservation;
+import io.tierlog.server.network.FrameBudget.Speed;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves the memory of one connection's incomplete frame, according to the rate at which it arrives. Owned by the
+ * connection's shard; the connection must not migrate while {@link #isWaiting}.
+ */
+final class FrameAdmission {
+    /** A buffer up to this size needs no reservation, so a small request never waits for one. */
+    static final int SMALL_FRAME_BYTES = 4096;
+
+    static final int MUST_WAIT = 0;
+
+    /** A buffer is at most this multiple of the bytes received, so that a size prefix alone reserves nothing. */
+    private static final int MAX_RESERVATION_FACTOR = 16;
+
+    /** Fewer bytes do not prove a fast link, since TCP and TLS deliver them in bursts. */
+    private static final int MIN_RATE_SAMPLE_BYTES = 64 << 10;
+
+    /** A frame is slow if it arrives at less than 1 MB/s after the grace period. */
+    private static final long SLOW_NANOS_PER_BYTE = 1000;
+
+    private static final long GRACE_NANOS = 20_000_000;
+
+    private final FrameBudget budget;
+    private final Clock clock;
+    private final Supplier<EventLoop> currentLoop;
+    private final Runnable onAdmitted;
+
+    private @Nullable Reservation reservation;
+    private int reservedBytes;
+    private long startNanos;
+    private boolean waiting;
+    private boolean classified;
+    private int lastFrameBytes;
+    private Speed lastSpeed = Speed.UNKNOWN;
+
+    /** {@code onAdmitted} runs on {@code currentLoop} when a wait ends. */
+    FrameAdmission(FrameBudget budget, Clock clock, Supplier<EventLoop> currentLoop, Runnable onAdmitted) {
+        this.budget = budget;
+        this.clock = clock;
+        this.currentLoop = currentLoop;
+        this.onAdmitted = onAdmitted;
+    }
+
+    /** Returns how many bytes of the incomplete frame its buffer may hold, or {@link #MUST_WAIT}. */
+    int reserveCapacity(int frameBytes, int receivedBytes) {
+        if (waiting) {
+            return MUST_WAIT;
+        }
+        if (reservedBytes > receivedBytes) {
+            return reservedBytes;
+        }
+        int plausibleBytes = (int)
+                Math.min(frameBytes, Math.max((long) MAX_RESERVATION_FACTOR * receivedBytes, 2L * lastFrameBytes));
+        if (plausibleBytes <= SMALL_FRAME_BYTES) {
+            return plausibleBytes;
+        }
+        if (reservation == null) {
+            reservation = new Reservation();
+            startNanos = clock.getMonotonicNanos();
+        }
+        if (plausibleBytes == frameBytes && budget.tryReserveFrame(reservation, frameBytes)) {
+            reservedBytes = frameBytes;
+            return reservedBytes;
+        }
+        Speed speed = isSlow(receivedBytes) ? Speed.SLOW : lastSpeed == Speed.FAST ? Speed.FAST : Speed.UNKNOWN;
+        boolean hasProvenRate =
+                speed == Speed.FAST || (speed == Speed.UNKNOWN && receivedBytes >= MIN_RATE_SAMPLE_BYTES);
+        int stepBytes = hasProvenRate ? plausibleBytes : Math.min(plausibleBytes, 2 * receivedBytes);
+        boolean joinsQueue = speed == Speed.SLOW && plausibleBytes == frameBytes;
+        if (!joinsQueue && budget.tryReserveIncrement(reservation, stepBytes, speed)) {
+            reservedBytes = stepBytes;
+            return reservedBytes;
+        }
+        return queueFrame(reservation, frameBytes);
+    }
+
+    /** Returns whether the current frame, which has arrived completely, was slow. The first call ends its measurement. */
+    boolean classifyFrame(int frameBytes) {
+        if (!classified && frameBytes > SMALL_FRAME_BYTES) {
+            classified = true;
+            lastSpeed = reservation != null && isSlow(frameBytes) ? Speed.SLOW : Speed.FAST;
+        }
+        return classified && lastSpeed == Speed.SLOW;
+    }
+
+    /** Ends the current frame. The caller releases the returned reservation in the budget. */
+    @Nullable
+    Reservation finishFrame(int frameBytes) {
+        classified = false;
+        lastFrameBytes = frameBytes;
+        Reservation finished = reservation;
+        reservation = null;
+        reservedBytes = 0;
+        waiting = false;
+        return finished;
+    }
+
+    /** Ends the current frame and releases its reservation. */
+    void cancelFrame() {
+        Reservation cancelled = finishFrame(0);
+        if (cancelled != null) {
+            budget.release(cancelled);
+        }
+    }
+
+    int getReservedBytes() {
+        return reservedBytes;
+    }
+
+    boolean isWaiting() {
+        return waiting;
+    }
+
+    private int queueFrame(Reservation queued, int frameBytes) {
+        EventLoop loop = currentLoop.get();
+        Runnable endWait = () -> {
+            if (queued.equals(reservation)) {
+                waiting = false;
+                reservedBytes = frameBytes;
+                onAdmitted.run();
+            }
+        };
+        waiting = !budget.reserveFrame(queued, frameBytes, () -> loop.execute(endWait));
+        if (waiting) {
+            return MUST_WAIT;
+        }
+        reservedBytes = frameBytes;
+        return reservedBytes;
+    }
+
+    private boolean isSlow(int receivedBytes) {
+        return clock.getMonotonicNanos() - startNanos > GRACE_NANOS + receivedBytes * SLOW_NANOS_PER_BYTE;
+    }
+}
