@@ -119,7 +119,7 @@ final class ImageBuilder {
                 advanced.entries()
                         .forEach(entry -> committedLogs = committedLogs.plus(entry.partitionId(), entry.log()));
             case MetadataRecord.AssignmentsAdopted adopted ->
-                restoreState = Objects.requireNonNull(restoreState).withAssignments(adopted, this::hasPartition);
+                restoreState = Objects.requireNonNull(restoreState).withAssignments(adopted);
             case MetadataRecord.RestoredBrokerDamaged(int brokerId) ->
                 restoreState = Objects.requireNonNull(restoreState).withDamagedBroker(brokerId);
             case MetadataRecord.DeletionsConfirmed confirmed ->
@@ -138,6 +138,8 @@ final class ImageBuilder {
         Topic topic = topics.get(topicId);
         if (topic == null) {
             topicIdsByName = topicIdsByName.plus(name, topicId);
+        } else if (!topic.name().equals(name)) {
+            topicIdsByName = topicIdsByName.minus(topic.name()).plus(name, topicId);
         }
         topics = topics.plus(topicId, new Topic(topicId, name, config, topic == null ? List.of() : topic.partitions()));
     }
@@ -207,11 +209,6 @@ final class ImageBuilder {
                     "The entry at %s refers to the unknown topicId=%s".formatted(position, topicId));
         }
         return topic;
-    }
-
-    private boolean hasPartition(PartitionId partitionId) {
-        Topic topic = topics.get(partitionId.topicId());
-        return topic != null && partitionId.index() < topic.partitions().size();
     }
 
     private Partition getPartition(PartitionId partitionId) {

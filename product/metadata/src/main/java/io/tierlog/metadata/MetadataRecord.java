@@ -36,7 +36,7 @@ public sealed interface MetadataRecord {
     /** Removes the registration of a broker that has no replica. */
     record BrokerUnregistered(int brokerId) implements MetadataRecord {}
 
-    /** Creates a topic or replaces its settings. A new topic gets its partitions in the same entry. */
+    /** Creates a topic or replaces its name and settings. A new topic gets its partitions in the same entry. */
     record TopicChanged(UUID topicId, String name, TopicConfig config) implements MetadataRecord {}
 
     record PartitionsAdded(UUID topicId, List<PartitionState> states) implements MetadataRecord {}

@@ -1,9 +1,7 @@
 package io.tierlog.metadata;
 
-import io.tierlog.common.PartitionId;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -11,16 +9,9 @@ import java.util.stream.Stream;
  *
  * @param directories the data directory that each broker had then
  * @param damagedBrokerIds the brokers that have reported the loss of synced writes since the restore
- * @param unclaimedSegments the verified segments of partitions that no known assignment has
  */
 public record RestoreState(
-        int generation,
-        long index,
-        List<ReplicaDirectory> directories,
-        List<Integer> damagedBrokerIds,
-        List<PartitionSegments> unclaimedSegments) {
-    /** The segments of one partition, in any order. */
-    public record PartitionSegments(PartitionId partitionId, List<RemoteSegment> segments) {}
+        int generation, long index, List<ReplicaDirectory> directories, List<Integer> damagedBrokerIds) {
 
     public static List<ReplicaDirectory> listDirectories(Collection<BrokerRegistration> brokers) {
         return brokers.stream()
@@ -28,15 +19,8 @@ public record RestoreState(
                 .toList();
     }
 
-    RestoreState withAssignments(MetadataRecord.AssignmentsAdopted adopted, Predicate<PartitionId> isKnown) {
-        return new RestoreState(
-                adopted.generation(),
-                adopted.index(),
-                adopted.directories(),
-                damagedBrokerIds,
-                unclaimedSegments.stream()
-                        .filter(unclaimed -> !isKnown.test(unclaimed.partitionId()))
-                        .toList());
+    RestoreState withAssignments(MetadataRecord.AssignmentsAdopted adopted) {
+        return new RestoreState(adopted.generation(), adopted.index(), adopted.directories(), damagedBrokerIds);
     }
 
     RestoreState withDamagedBroker(int brokerId) {
@@ -44,7 +28,6 @@ public record RestoreState(
                 generation,
                 index,
                 directories,
-                Stream.concat(damagedBrokerIds.stream(), Stream.of(brokerId)).toList(),
-                unclaimedSegments);
+                Stream.concat(damagedBrokerIds.stream(), Stream.of(brokerId)).toList());
     }
 }

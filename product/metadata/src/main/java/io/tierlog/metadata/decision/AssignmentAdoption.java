@@ -21,7 +21,6 @@ import java.util.UUID;
  * moved replicas. A partition that has had an election or a recovery since the restore keeps its state.
  */
 final class AssignmentAdoption {
-    private static final int MAX_RENAMED_PREFIX_LENGTH = 200;
 
     private final PendingEntry entry;
     private final Elections elections;
@@ -43,10 +42,6 @@ final class AssignmentAdoption {
         }
         Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
         snapshot.topics().forEach(topic -> adoptTopic(topic, changedStates));
-        for (RestoreState.PartitionSegments unclaimed : restore.unclaimedSegments()) {
-            Restoration.selectContinuation(entry.getImage(), unclaimed.partitionId(), unclaimed.segments())
-                    .forEach(entry::addRecord);
-        }
         List<ReplicaDirectory> directories = RestoreState.listDirectories(snapshot.brokers());
         entry.addRecord(new MetadataRecord.AssignmentsAdopted(snapshot.generation(), snapshot.index(), directories));
         changedStates.forEach((partitionId, state) -> {
@@ -63,7 +58,8 @@ final class AssignmentAdoption {
     /** Creates what is missing of {@code assignment}, and adds the states that must be replaced to {@code changedStates}. */
     private void adoptTopic(TopicAssignment assignment, Map<PartitionId, PartitionState> changedStates) {
         UUID topicId = assignment.topicId();
-        if (entry.getImage().getTopic(topicId) == null) {
+        Topic topic = entry.getImage().getTopic(topicId);
+        if (topic == null || (topic.name().equals(UnknownPartitions.formatTopicName(topicId)) && isUnused(topic))) {
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, claimName(assignment), assignment.config()));
         }
         List<Partition> knownPartitions = entry.requireTopic(topicId).partitions();
@@ -90,7 +86,9 @@ final class AssignmentAdoption {
     private static boolean isOutdated(PartitionState knownState, PartitionState laterState) {
         return knownState.restoreReportCount() > 0
                 && (!knownState.replicas().equals(laterState.replicas())
-                        || laterState.minIsrSize() < knownState.minIsrSize());
+                        || laterState.minIsrSize() < knownState.minIsrSize()
+                        || knownState.restoreReportCount()
+                                > knownState.replicas().size());
     }
 
     /**
@@ -100,15 +98,19 @@ final class AssignmentAdoption {
     private String claimName(TopicAssignment assignment) {
         String name = assignment.name();
         Topic holder = entry.getImage().getTopic(name);
-        if (holder == null) {
+        if (holder == null || holder.topicId().equals(assignment.topicId())) {
             return name;
         }
-        if (holder.partitions().stream().allMatch(partition -> partition.state().restoreReportCount() > 0)) {
+        if (isUnused(holder)) {
             entry.addRecord(new MetadataRecord.TopicDeleted(holder.topicId()));
             entry.getInputs().logReports().removeTopic(holder.topicId());
             return name;
         }
-        return "%s-restored-%s"
-                .formatted(name.substring(0, Math.min(name.length(), MAX_RENAMED_PREFIX_LENGTH)), assignment.topicId());
+        return UnknownPartitions.formatTopicName(assignment.topicId());
+    }
+
+    private static boolean isUnused(Topic topic) {
+        return topic.partitions().stream()
+                .allMatch(partition -> partition.state().restoreReportCount() > 0);
     }
 }

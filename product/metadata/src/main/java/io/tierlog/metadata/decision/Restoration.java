@@ -12,7 +12,6 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +37,7 @@ public final class Restoration {
      * restarted. Open uploads are dropped, since their objects may have been committed since. Deletion is off.
      *
      * @param foundSegments segment objects from the bucket, in any order; those that continue a chain extend it, and
-     *     the others become {@link RemoteLog#detachedSegments}. Those of unknown partitions are kept until a broker names
-     *     their partition
+     *     the others become {@link RemoteLog#detachedSegments}. A partition that the snapshot lacks is created for them
      */
     public static MetadataImage createFirstImage(
             MetadataImage snapshot, int generation, Map<PartitionId, List<RemoteSegment>> foundSegments) {
@@ -68,15 +66,10 @@ public final class Restoration {
                         snapshot.generation(),
                         snapshot.position().index(),
                         RestoreState.listDirectories(snapshot.brokers().values()),
-                        List.of(),
-                        new TreeMap<>(foundSegments)
-                                .entrySet().stream()
-                                        .filter(found -> snapshot.getPartition(found.getKey()) == null)
-                                        .map(found ->
-                                                new RestoreState.PartitionSegments(found.getKey(), found.getValue()))
-                                        .toList()));
+                        List.of()));
         for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
-            image = image.applyEntry(image.position(), selectContinuation(image, found.getKey(), found.getValue()));
+            image = image.applyEntry(image.position(), UnknownPartitions.createRecords(image, found.getKey()));
+            image = extendChain(image, found.getKey(), found.getValue());
         }
         return image;
     }
@@ -163,24 +156,25 @@ public final class Restoration {
     }
 
     /** Only committed records are uploaded, so any copy of a segment is right. The latest is least likely to be aborted. */
-    static List<MetadataRecord> selectContinuation(
+    private static MetadataImage extendChain(
             MetadataImage initialImage, PartitionId partitionId, List<RemoteSegment> segments) {
         Comparator<RemoteSegment> order = Comparator.comparingLong(RemoteSegment::startOffset)
                 .thenComparingInt(segment -> -segment.uploaderEpoch())
                 .thenComparing(RemoteSegment::segmentId);
         MetadataImage image = initialImage;
-        List<MetadataRecord> records = new ArrayList<>();
+
         for (RemoteSegment segment : segments.stream().sorted(order).toList()) {
             Partition partition = image.getPartition(partitionId);
             if (partition != null && UploadDecisions.continuesChain(partition.remoteLog(), segment)) {
-                records.add(new MetadataRecord.SegmentCommitted(
-                        partitionId, segment.withCommitTime(image.clusterTimeMs())));
-                image = image.applyEntry(image.position(), List.of(records.getLast()));
+                image = image.applyEntry(
+                        image.position(),
+                        List.of(new MetadataRecord.SegmentCommitted(
+                                partitionId, segment.withCommitTime(image.clusterTimeMs()))));
             }
         }
-        if (image.getPartition(partitionId) != null) {
-            records.add(new MetadataRecord.SegmentsDetached(partitionId, segments));
-        }
-        return records;
+        return image.getPartition(partitionId) == null
+                ? image
+                : image.applyEntry(
+                        image.position(), List.of(new MetadataRecord.SegmentsDetached(partitionId, segments)));
     }
 }

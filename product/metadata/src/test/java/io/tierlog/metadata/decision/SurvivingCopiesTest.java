@@ -1,0 +1,171 @@
+package io.tierlog.metadata.decision;
+
+import static io.tierlog.metadata.decision.TestCluster.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.AssignmentSnapshot;
+import io.tierlog.metadata.BrokerRegistration.Status;
+import io.tierlog.metadata.CommittedLog;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** Elections and recoveries after disks were absent, rolled back or lost, and after a restore from an old snapshot. */
+class SurvivingCopiesTest {
+    private final TestCluster cluster = new TestCluster(6);
+    private final PartitionId partition = cluster.createPartition(1, 2, 3);
+
+    @Test
+    void electsADirectoryThatReturnsBeforeAnythingIsCommitted() {
+        UUID directoryId = cluster.image.getBroker(3).directoryId();
+        loseAllDisks();
+        assertThat(getState().readOnly()).isTrue();
+
+        startWithDirectory(3, directoryId);
+        cluster.reportLog(partition, 3, 0, 80);
+
+        assertThat(getState().isr()).containsExactly(3);
+    }
+
+    @Test
+    void doesNotElectADirectoryThatWasAbsentWhileTheIsrHadItsMinimumSize() {
+        UUID directoryId = cluster.image.getBroker(2).directoryId();
+        cluster.proposeIsr(partition, 1, 2);
+        cluster.eraseBrokers(2);
+        cluster.proposeIsr(partition, 1, 3);
+        loseAllDisks();
+
+        startWithDirectory(2, directoryId);
+        cluster.reportLog(partition, 2, 0, 80);
+
+        assertThat(getState().readOnly()).isTrue();
+    }
+
+    @Test
+    void electsOnlyALogThatReachesTheCommittedOffset() {
+        cluster.proposeIsr(partition, 1, 2);
+        recordCommit(0, 100);
+        cluster.eraseBrokers(1);
+        cluster.restartBrokers(2);
+
+        cluster.reportLog(partition, 2, 0, 99);
+        assertThat(getState().readOnly()).isTrue();
+
+        cluster.restartBrokers(2);
+        cluster.reportLog(partition, 2, 0, 100);
+        assertThat(getState().isr()).containsExactly(2);
+    }
+
+    @Test
+    void recoveryUploadsTheLongestLogOfAnyBrokerBeforeItRecordsTheGap() {
+        recordCommit(0, 100);
+        loseAllDisks();
+        cluster.reportEmptyLogs(partition, 1, 2);
+        cluster.reportLog(partition, 4, 0, 90);
+        assertRefused(Errors.REPLICA_NOT_AVAILABLE, this::recoverPartition);
+        cluster.reportLog(partition, 3, 0, 70);
+
+        OffsetRange gap = recoverPartition();
+
+        assertThat(gap.startOffset()).isEqualTo(90);
+        assertThat(getState().isUploadingForRecovery(4)).isTrue();
+        cluster.uploadSegment(partition, 50);
+        assertThat(cluster.getRemoteLog(partition).gaps()).isEmpty();
+        cluster.restartBrokers(4);
+        assertThat(getState().isUploadingForRecovery(4)).isFalse();
+        cluster.reportLog(partition, 4, 0, 90);
+        cluster.uploadSegment(partition, 90);
+        assertThat(cluster.getRemoteLog(partition).gaps()).containsExactly(gap);
+    }
+
+    @Test
+    void restoreWaitsForTheReplicasThatABrokerHasStored() {
+        MetadataImage snapshot = cluster.image;
+        cluster.sendRequest(new ControllerRequest.ReassignPartition(partition, List.of(4, 5, 6)));
+        cluster.proposeIsr(partition, 1, 4, 5, 6);
+        AssignmentSnapshot stored = AssignmentSnapshot.fromImage(cluster.image);
+        restoreSnapshot(snapshot, Map.of());
+
+        cluster.restartBrokers(2, 3);
+        cluster.reportLog(partition, 2, 0, 10);
+        cluster.reportLog(partition, 3, 0, 10);
+        assertThat(getState().hasWritableLeader()).isFalse();
+
+        cluster.runOperation(entry -> entry.adoptAssignments(stored));
+        cluster.restartBrokers(4, 5, 6);
+        IntStream.of(6, 5, 4).forEach(brokerId -> cluster.reportLog(partition, brokerId, 1, 100 + brokerId));
+        assertThat(getState().isr()).containsExactly(6);
+    }
+
+    @Test
+    void restoreNeverElectsADeletedLog() {
+        restoreSnapshot(cluster.image, Map.of());
+        cluster.restartBrokers(1, 2, 3);
+
+        cluster.reportEmptyLogs(partition, 1, 2, 3);
+
+        assertThat(getState().readOnly()).isTrue();
+    }
+
+    @Test
+    void restoreServesTheSegmentsOfAnUnknownTopicAndLaterAdoptsItsName() {
+        MetadataImage snapshot = cluster.image;
+        String name = cluster.image.getTopic(partition.topicId()).name();
+        cluster.sendRequest(new ControllerRequest.DeleteTopic(partition.topicId()));
+        PartitionId successor = new PartitionId(cluster.createTopic(name, 3, 3).topicId(), 1);
+        RemoteSegment segment = cluster.uploadSegment(successor, 40);
+        AssignmentSnapshot stored = AssignmentSnapshot.fromImage(cluster.image);
+
+        restoreSnapshot(snapshot, Map.of(successor, List.of(segment)));
+        cluster.restartBrokers(1);
+
+        assertThat(cluster.image.getTopic("restored-" + successor.topicId()).partitions())
+                .hasSize(2);
+        assertThat(cluster.getState(successor).readOnly()).isTrue();
+
+        cluster.runOperation(entry -> entry.adoptAssignments(stored));
+
+        assertThat(cluster.image.topicIdsByName()).containsExactly(Map.entry(name, successor.topicId()));
+        assertThat(cluster.image.getTopic(name).partitions()).hasSize(3);
+        assertThat(cluster.getRemoteLog(successor).endOffset()).isEqualTo(40);
+        assertThat(cluster.getState(successor).eligibleReplicas()).hasSize(3);
+    }
+
+    private void loseAllDisks() {
+        cluster.setStatus(Status.FENCED, 1, 2, 3);
+        cluster.eraseBrokers(1, 2, 3);
+    }
+
+    private void startWithDirectory(int brokerId, UUID directoryId) {
+        cluster.registerBroker(cluster.createStart(brokerId, directoryId, null, List.of()));
+    }
+
+    private void recordCommit(int epoch, long endOffset) {
+        cluster.sendRequest(new ControllerRequest.ReportCommittedLogs(List.of(new MetadataRecord.CommittedLogEntry(
+                partition, new CommittedLog(List.of(new EpochStart(epoch, 0)), endOffset)))));
+        cluster.runOperation(EntryBuilder::recordCommittedLogs);
+    }
+
+    private OffsetRange recoverPartition() {
+        return cluster.sendRequest(new ControllerRequest.RecoverPartition(partition));
+    }
+
+    private void restoreSnapshot(MetadataImage snapshot, Map<PartitionId, List<RemoteSegment>> foundSegments) {
+        cluster.image = Restoration.createFirstImage(snapshot, 1, foundSegments);
+    }
+
+    private PartitionState getState() {
+        return cluster.getState(partition);
+    }
+}
