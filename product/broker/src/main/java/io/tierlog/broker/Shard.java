@@ -184,7 +184,7 @@ final class Shard implements PartitionLookup {
                 loop,
                 appendQueue,
                 replication,
-                tiering.openTieredLog(log),
+                tiering.openTieredLog(log, replication.getPeerReads()::readBatches),
                 log,
                 topic,
                 partition);

@@ -19,6 +19,7 @@ import io.tierlog.replication.leader.ShardLeaders;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.RangeReader;
+import io.tierlog.replication.repair.PeerReads;
 import io.tierlog.replication.repair.RepairSource;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
@@ -41,6 +42,7 @@ public final class ShardReplication {
     private final Pacing pacing = new Pacing();
     private final ShardLeaders leaders;
     private final ShardFollowers followers;
+    private final PeerReads peerReads;
     private final RetainedCopies retainedCopies;
     private final UnassignedLogs unassignedLogs;
     private final Map<PartitionId, PartitionReplication> replicas = new HashMap<>();
@@ -81,6 +83,7 @@ public final class ShardReplication {
                 diskPressure,
                 compressesBetweenRacks ? codec : null,
                 this::findLeader);
+        this.peerReads = new PeerReads(environment, loop, cluster);
         this.followers = new ShardFollowers(environment, loop, cluster, logStore, pacing, codec, diskPressure);
     }
 
@@ -133,6 +136,10 @@ public final class ShardReplication {
         replica.takeOverLog();
         replicas.put(log.getPartitionId(), replica);
         return replica;
+    }
+
+    public PeerReads getPeerReads() {
+        return peerReads;
     }
 
     public Pacing getPacing() {

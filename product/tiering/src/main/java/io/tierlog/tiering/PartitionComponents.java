@@ -6,6 +6,7 @@ import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.read.PeerReader;
 import io.tierlog.tiering.read.ReplicaReader;
 import io.tierlog.tiering.retention.LocalEviction;
 import io.tierlog.tiering.retention.RemoteRetention;
@@ -47,8 +48,8 @@ final class PartitionComponents {
                 "tiering_evicted_bytes_total", "Bytes of local segments deleted after their upload.");
     }
 
-    ReplicaReader createReader(TieringInputs replica) {
-        return new ReplicaReader(retryPolicy, coldReads, replica);
+    ReplicaReader createReader(TieringInputs replica, PeerReader peers) {
+        return new ReplicaReader(retryPolicy, health, coldReads, peers, replica);
     }
 
     LocalEviction createEviction(TieringInputs replica) {

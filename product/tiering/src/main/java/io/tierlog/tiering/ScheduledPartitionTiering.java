@@ -16,6 +16,7 @@ import io.tierlog.tiering.pressure.BacklogAge;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.pressure.WriteThrottle;
 import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.read.PeerReader;
 import io.tierlog.tiering.read.ReplicaReader;
 import io.tierlog.tiering.retention.LocalEviction;
 import io.tierlog.tiering.retention.RemoteRetention;
@@ -69,6 +70,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     ScheduledPartitionTiering(
             TieringScheduler shard,
             LocalLog log,
+            PeerReader peers,
             Clock clock,
             EventLoop loop,
             DiskMonitor diskMonitor,
@@ -84,7 +86,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         this.partitionId = log.getPartitionId();
         this.lastEarlyCloseNanos = clock.getMonotonicNanos();
         this.throttle = new WriteThrottle(lastEarlyCloseNanos);
-        this.reader = components.createReader(this);
+        this.reader = components.createReader(this, peers);
         this.eviction = components.createEviction(this);
         this.scrubber = components.createScrubber(this);
     }

@@ -8,6 +8,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.read.PeerReader;
 import io.tierlog.tiering.retention.LocalEviction;
 import java.time.Duration;
 import java.util.Collection;
@@ -73,9 +74,9 @@ final class TieringScheduler implements ShardTiering {
     }
 
     @Override
-    public PartitionTiering openTieredLog(LocalLog log) {
+    public PartitionTiering openTieredLog(LocalLog log, PeerReader peers) {
         ScheduledPartitionTiering replica =
-                new ScheduledPartitionTiering(this, log, clock, loop, diskMonitor, coldReads, components);
+                new ScheduledPartitionTiering(this, log, peers, clock, loop, diskMonitor, coldReads, components);
         replicas.add(replica);
         return replica;
     }

@@ -130,7 +130,8 @@ final class TestBroker {
 
     private void openReplica(PartitionId partitionId) {
         LocalLog log = storage.getLogStore(0).openLog(partitionId);
-        PartitionTiering tieredLog = shard.openTieredLog(log);
+        PartitionTiering tieredLog = shard.openTieredLog(
+                log, (_, _, _, _, _) -> CompletableFuture.failedFuture(new IOException("No other replica is active")));
         log.setListener(new LocalLog.Listener() {
             @Override
             public void onSynced() {}

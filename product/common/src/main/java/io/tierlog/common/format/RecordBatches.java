@@ -145,6 +145,19 @@ public final class RecordBatches {
         return result;
     }
 
+    /** Returns the size of the first readable batch and of the following ones that fit into {@code limitBytes} with it. */
+    public static int findPrefixBytes(ByteBuf batches, int limitBytes) {
+        int sizeBytes = getSizeBytes(batches, batches.readerIndex());
+        while (sizeBytes < batches.readableBytes()) {
+            int nextSizeBytes = sizeBytes + getSizeBytes(batches, batches.readerIndex() + sizeBytes);
+            if (nextSizeBytes > limitBytes) {
+                break;
+            }
+            sizeBytes = nextSizeBytes;
+        }
+        return sizeBytes;
+    }
+
     /** Verifies all readable bytes; see {@link #verifyBatches(ByteBuf, int, int, long, int)}. */
     public static long verifyBatches(ByteBuf batches, long expectedOffset, int expectedEpoch)
             throws CorruptDataException {

@@ -47,7 +47,8 @@ public final class PartitionFollower {
 
     /** Subscribes at the end of the log, which must be synced. */
     public void startFollowing() {
-        handle = stream.subscribePartition(this, log.getPartitionId(), leaderEpoch, getEndPosition());
+        handle = stream.subscribePartition(
+                this, log.getPartitionId(), leaderEpoch, getEndPosition(), log.getSizeBytes());
     }
 
     public void stopFollowing() {

@@ -56,7 +56,7 @@ final class LeaderStream implements ConnectionHandler {
     }
 
     /** A subscription whose epoch this broker does not lead, or not yet. */
-    private record PendingSubscription(int handle, int leaderEpoch, LogPosition position) {}
+    private record PendingSubscription(int handle, int leaderEpoch, LogPosition position, long logBytes) {}
 
     private final NodeEnvironment environment;
     private final EventLoop loop;
@@ -182,7 +182,7 @@ final class LeaderStream implements ConnectionHandler {
         Subscription subscription =
                 new Subscription(loop, environment.clock(), rangeReader, this, pending.handle(), leader, follower);
         subscriptions.put(pending.handle(), subscription);
-        subscription.startSubscription(pending.position());
+        subscription.startSubscription(pending.position(), pending.logBytes());
     }
 
     void removeSubscription(int handle) {
@@ -364,7 +364,9 @@ final class LeaderStream implements ConnectionHandler {
                     "Duplicate or excess subscription: handle=%d, partition=%s".formatted(handle, partitionId));
         }
         pendingSubscriptions.put(
-                partitionId, new PendingSubscription(handle, received.readInt(), PullProtocol.readPosition(received)));
+                partitionId,
+                new PendingSubscription(
+                        handle, received.readInt(), PullProtocol.readPosition(received), received.readLong()));
         pendingPartitionsByHandle.put(handle, partitionId);
 
         PartitionLeader leader = owner.findLeader(partitionId);

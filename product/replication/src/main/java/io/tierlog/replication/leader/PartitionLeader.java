@@ -155,7 +155,14 @@ public final class PartitionLeader implements Leadership {
         return log;
     }
 
-    /** Returns the offset below which a follower copies nothing. It is a segment boundary in the local log. */
+    /** Returns the lowest offset from which a follower that holds {@code followerLogBytes} continues without a reset. */
+    long findMinCopyOffset(long followerLogBytes) {
+        long limitBytes =
+                CatchUpLimit.computeLimitBytes(followerLogBytes, topic.config().segmentBytes(), hasMinimumIsr());
+        return CatchUpLimit.findMinOffset(log.getSegments(), getResetOffset(), limitBytes);
+    }
+
+    /** Returns the offset at which a reset follower starts. It is a segment boundary in the local log. */
     long getResetOffset() {
         return topic.getPolicy().keepsLocalCopy() ? log.getStartOffset() : remoteEndOffset;
     }

@@ -32,6 +32,9 @@ final class Subscription implements FollowerLink {
     private final PartitionLeader leader;
     private final FollowerProgress follower;
     private final LocalLog log;
+    /** The size of the follower's log when it subscribed, which a reset would discard. */
+    private long followerLogBytes;
+
     private int sentEpoch;
     private long sentOffset;
     private long sentHighWatermark = -1;
@@ -94,12 +97,14 @@ final class Subscription implements FollowerLink {
     }
 
     /** Compares the follower's log, which ends at {@code position}, with the leader's, and acts on the result. */
-    void startSubscription(LogPosition position) {
+    void startSubscription(LogPosition position, long logBytes) {
+        followerLogBytes = logBytes;
         FollowerLink previous = follower.getLink();
         if (previous != null) {
             previous.endSubscription(false);
         }
-        switch (EpochHistory.compareFollower(log.getEpochs(), log.getEndOffset(), leader.getResetOffset(), position)) {
+        switch (EpochHistory.compareFollower(
+                log.getEpochs(), log.getEndOffset(), leader.findMinCopyOffset(logBytes), position)) {
             case EpochHistory.Comparison.Continue() -> {
                 sentEpoch = position.epoch();
                 sentOffset = position.endOffset();
@@ -211,7 +216,8 @@ final class Subscription implements FollowerLink {
     /** Sends the next batches from the disk, and then passes their size to {@code onDone}. */
     void readFromDisk(IntConsumer onDone) {
         LocalSegment segment = ended ? null : log.findSegment(sentOffset);
-        if (segment == null || sentOffset < leader.getResetOffset()) {
+        if (segment == null
+                || (sentOffset < leader.getResetOffset() && sentOffset < leader.findMinCopyOffset(followerLogBytes))) {
             resetFollower();
             loop.execute(() -> onDone.accept(0));
             return;

@@ -17,7 +17,7 @@ public final class PullProtocol {
 
     /** Follower, first: protocol version, cluster id, broker id, broker epoch, connection number. */
     public static final byte HELLO = 1;
-    /** Follower: handle, partition, leader epoch, synced end position. */
+    /** Follower: handle, partition, leader epoch, synced end position, size of the local log. */
     public static final byte SUBSCRIBE = 2;
     /** Follower: handle. */
     public static final byte UNSUBSCRIBE = 3;
@@ -82,7 +82,7 @@ public final class PullProtocol {
                 frame,
                 switch (type) {
                     case HELLO -> 38;
-                    case SUBSCRIBE -> 40;
+                    case SUBSCRIBE -> 48;
                     case UNSUBSCRIBE, END -> 4;
                     case PROGRESS, PULL, TRUNCATE -> 16;
                     case RESET -> 20;

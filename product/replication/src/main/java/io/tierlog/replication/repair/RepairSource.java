@@ -9,6 +9,7 @@ import io.tierlog.common.format.IdCodec;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.PullProtocol;
 import io.tierlog.replication.protocol.RangeReader;
@@ -21,7 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves batches to a replica that repairs a damaged segment. Any replica can serve them, whatever its role, because an
+ * Serves batches to a replica that repairs a damaged segment, or cannot read them from the store.
+ * Any replica can serve them, whatever its role, because an
  * epoch and an offset identify a record. Owned by the shard's event loop.
  *
  * <p>A request holds the preamble, the partition, the epoch, the first offset and the end offset. The response is a
@@ -52,6 +54,11 @@ public final class RepairSource implements ConnectionHandler {
         this.rangeReader = rangeReader;
         this.logLookup = logLookup;
         this.connection = connection;
+    }
+
+    /** Returns the index of the service of {@code broker} that serves {@code partitionId}. */
+    static int getServiceIndex(BrokerRegistration broker, PartitionId partitionId) {
+        return broker.shardCount() + partitionId.getShardIndex(broker.shardCount());
     }
 
     static ByteBuf createRequest(

@@ -121,7 +121,7 @@ public final class SegmentRepairer {
             }
             if (connection == null) {
                 BrokerRegistration source = sources.get(Math.floorMod(sourceIndex, sources.size()));
-                int serviceIndex = source.shardCount() + log.getPartitionId().getShardIndex(source.shardCount());
+                int serviceIndex = RepairSource.getServiceIndex(source, log.getPartitionId());
                 connection = environment.network().connect(source.replicationAddress(), serviceIndex, loop, this);
             }
             connection.send(RepairSource.createRequest(

@@ -1,15 +1,18 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.EpochStart;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.objectformat.SortedLists;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
+import io.tierlog.tiering.health.StoreHealth;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,12 +35,17 @@ public final class ReplicaReader {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReader.class);
 
     private final RetryPolicy retryPolicy;
+    private final StoreHealth health;
     private final ColdReads coldReads;
+    private final PeerReader peers;
     private final TieringInputs replica;
     private final Map<Long, CompletableFuture<?>> pendingReads = new LinkedHashMap<>();
     private long nextReadId;
 
-    public ReplicaReader(RetryPolicy retryPolicy, ColdReads coldReads, TieringInputs replica) {
+    public ReplicaReader(
+            RetryPolicy retryPolicy, StoreHealth health, ColdReads coldReads, PeerReader peers, TieringInputs replica) {
+        this.health = health;
+        this.peers = peers;
         this.retryPolicy = retryPolicy;
         this.coldReads = coldReads;
         this.replica = replica;
@@ -115,8 +123,37 @@ public final class ReplicaReader {
         long readAheadLimitOffset = remoteOnly || offset >= log.getStartOffset()
                 ? limitOffset
                 : Math.min(limitOffset, log.getStartOffset());
-        return coldReads.readRemoteBatches(new RemoteReadRequest(
-                replica.getChain(), offset, limitOffset, maxBytes, readAheadLimitOffset, clientKey, isAbandoned));
+        RemoteReadRequest read = new RemoteReadRequest(
+                replica.getChain(), offset, limitOffset, maxBytes, readAheadLimitOffset, clientKey, isAbandoned);
+        // A store that hangs fails each call only after its timeout, so the peers go first while it is failing.
+        StoreHealth.Failure failure = health.getLastFailure();
+        if (failure != null && failure.current()) {
+            return readFromPeers(read).exceptionallyCompose(_ -> coldReads.readRemoteBatches(read));
+        }
+        return coldReads
+                .readRemoteBatches(read)
+                .exceptionallyCompose(error -> Futures.startOn(replica.getEventLoop(), () -> readFromPeers(read))
+                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(error)));
+    }
+
+    /** An epoch and an offset identify a record, so the chain's epoch at the offset proves that a peer's batches are the committed ones. */
+    private CompletableFuture<ByteBuf> readFromPeers(RemoteReadRequest read) {
+        RemoteLog remoteLog = read.chain().remoteLog();
+        List<EpochStart> epochs = remoteLog.epochs();
+        int nextIndex = SortedLists.findFirstAbove(epochs, EpochStart::startOffset, read.offset());
+        if (nextIndex == 0
+                || !isInChain(remoteLog, read.offset())
+                || read.isAbandoned().getAsBoolean()) {
+            return CompletableFuture.failedFuture(
+                    new CancellationException("The offset is not in the chain, or the read was abandoned"));
+        }
+        long epochEndOffset = nextIndex < epochs.size() ? epochs.get(nextIndex).startOffset() : remoteLog.endOffset();
+        return peers.readBatches(
+                replica.getPartitionId(),
+                epochs.get(nextIndex - 1).epoch(),
+                read.offset(),
+                Math.min(read.limitOffset(), epochEndOffset),
+                read.maxBytes());
     }
 
     private static boolean isInChain(RemoteLog remoteLog, long offset) {

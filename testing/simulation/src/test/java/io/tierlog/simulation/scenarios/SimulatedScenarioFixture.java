@@ -2,6 +2,7 @@ package io.tierlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -138,5 +140,28 @@ abstract class SimulatedScenarioFixture {
         consumer.startConsuming();
         simulation.runUntil(consumer::hasReadEverything);
         consumer.stopConsuming();
+    }
+
+    CompletableFuture<List<ReadSession.PartitionRead>> startFetch(String clientKey, long offset, Duration maxWait) {
+        return startFetch(clientKey, offset, maxWait, 1 << 20);
+    }
+
+    CompletableFuture<List<ReadSession.PartitionRead>> startFetch(
+            String clientKey, long offset, Duration maxWait, int maxBytes) {
+        return cluster.connectToBroker(getState().leaderId())
+                .callBroker(
+                        service -> {
+                            CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();
+                            ReadSession session = service.openReadSession(clientKey);
+                            session.updatePartition(partitionId, offset, -1, -1, maxBytes);
+                            session.fetchRecords(
+                                    new ReadSession.FetchOptions(1, 1 << 20, (int) maxWait.toMillis(), false, ""),
+                                    result -> {
+                                        session.close();
+                                        reads.complete(result);
+                                    });
+                            return reads;
+                        },
+                        maxWait.plusSeconds(5));
     }
 }

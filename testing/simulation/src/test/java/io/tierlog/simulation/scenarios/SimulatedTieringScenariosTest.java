@@ -3,13 +3,11 @@ package io.tierlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.storage.LocalLog;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -163,29 +161,5 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
         }
         network.healAll();
         simulation.runFor(CLEANUP_DURATION);
-    }
-
-    private CompletableFuture<List<ReadSession.PartitionRead>> startFetch(
-            String clientKey, long offset, Duration maxWait) {
-        return startFetch(clientKey, offset, maxWait, 1 << 20);
-    }
-
-    private CompletableFuture<List<ReadSession.PartitionRead>> startFetch(
-            String clientKey, long offset, Duration maxWait, int maxBytes) {
-        return cluster.connectToBroker(getState().leaderId())
-                .callBroker(
-                        service -> {
-                            CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();
-                            ReadSession session = service.openReadSession(clientKey);
-                            session.updatePartition(partitionId, offset, -1, -1, maxBytes);
-                            session.fetchRecords(
-                                    new ReadSession.FetchOptions(1, 1 << 20, (int) maxWait.toMillis(), false, ""),
-                                    result -> {
-                                        session.close();
-                                        reads.complete(result);
-                                    });
-                            return reads;
-                        },
-                        maxWait.plusSeconds(5));
     }
 }
