@@ -36,11 +36,19 @@ that had just been replaced.
   revocation started, on the guess that the member had missed the assignment. The seeded test agreed, because its model client
   processed each response before its next request. The benchmark with 500 stock consumers did not: that client acknowledges one
   assignment after it has received the next, and then starts to use that one. Always waiting for another report is safe but can stall,
-  since a client that did miss the assignment has nothing to report. The partition is now held for 3 s in this case, or until the
-  member reports. A rebalance callback longer than that, or a failed heartbeat during one, can still overlap two readers; their commits
-  are fenced.
-- The first version of that delay lived only in memory. The seeded test found that after a reload the silent member ran into its
-  rebalance timeout. The flag is now stored.
+  since a client that did miss the assignment has nothing to report. 0.1.0 held the partition for 3 s in this case, so a longer rebalance
+  callback, or a failed heartbeat during one, still overlapped two readers. No delay can tell the two clients apart. The coordinator
+  now stores which assigned partitions the member has not reported yet, and starts a revocation only after that report. A client that
+  missed the assignment receives it again, reports it, and then releases it, which costs one heartbeat and needs no timer. Partitions
+  of a deleted topic need no report, and those of an unsubscribed topic cannot get one, so they are revoked directly.
+- **Unused groups locked out live ones.** Offsets and members shared one limit, and an offset took 128 bytes in a `TreeMap`, so 15
+  groups a day on 3,000 partitions filled every coordinator in a year. The 16 limits also added up to 2 GiB, more than the heap.
+  Offsets now lie in arrays of 64 partitions (15 bytes each, calculated), with which 400 days of such groups fit on three default brokers.
+  One array for each topic was rejected: a group on one high partition would pay for all lower ones. Evicting the oldest groups was
+  rejected, because it loses committed positions.
+- **A regular expression overflowed the stack.** RE2/J recurses once for each instruction that consumes no character, and the limit on
+  the expanded length allowed 100,000. The compiled program is now limited to 2,500 instructions; the deepest such programs are tested on
+  half of the default stack. Linear time was not enough either: instructions times 30,000 names is minutes, so matching runs on a worker.
 - **A dead member outlived its session.** Every load gave each member a whole session, as Kafka does. In the
   [history check](history-check.md), with a failover every 20 to 40 s, two dead members kept their partitions for more than five
   minutes. A KIP-848 member's idle time is now stored after each 3 s without a heartbeat, and a load continues from it. A shorter

@@ -9,15 +9,16 @@ import java.time.Duration;
  *
  * @param maxFragmentBytes the largest payload of one batch; below the offsets topic's {@code max.message.bytes}
  * @param maxPendingRequestCount the requests that may await a response from one partition; further ones must retry
+ * @param maxBrokerStateBytes limits the estimated heap of the groups of all partitions that the broker leads
  */
 public record CoordinatorConfig(
-        GroupConfig groups, GroupCheckpointer.Policy checkpoints, int maxFragmentBytes, int maxPendingRequestCount) {
-    public static CoordinatorConfig createDefault() {
-        return new CoordinatorConfig(
-                GroupConfig.createDefault(),
+        GroupConfig groups, GroupCheckpointer.Policy checkpoints, int maxFragmentBytes, int maxPendingRequestCount, long maxBrokerStateBytes) {
+    
+
+public static CoordinatorConfig createDefault(Duration offsetRetention, long maxBrokerStateBytes) { return new CoordinatorConfig(GroupConfig.createDefault(offsetRetention),
                 new GroupCheckpointer.Policy(4 << 20, Duration.ofHours(1), 2_000),
                 512 << 10,
-                100_000);
+                100_000, maxBrokerStateBytes);
     }
 
     /** Returns settings with which a short simulation has fragmented entries and checkpoints of several entries. */
@@ -26,6 +27,6 @@ public record CoordinatorConfig(
                 GroupConfig.createDefault(),
                 new GroupCheckpointer.Policy(4 << 10, Duration.ofMinutes(1), 4),
                 256,
-                1_000);
+                1_000, 192 << 20);
     }
 }

@@ -1,5 +1,8 @@
 package io.tierlog.coordinator;
 
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.common.io.Worker;
+import io.tierlog.common.io.Threads;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.NodeEnvironment;
@@ -59,11 +62,15 @@ public final class GroupCoordinator {
             int brokerId,
             List<? extends CoordinatorHost> shards) {
         GroupCoordinator coordinator = new GroupCoordinator(brokerId);
-        CoordinatorServices services = new CoordinatorServices(environment, config, brokerId);
+        CoordinatorMetrics metrics = new CoordinatorMetrics(environment.metrics());
+ StateBudget budget = new StateBudget(config.maxBrokerStateBytes(), metrics::recordCapacityRefusal);
+ metrics.addBudget(budget);
+ Worker patternWorker = environment.threads().createWorker("group-pattern", 1, Threads.Priority.BACKGROUND);
         for (CoordinatorHost shard : shards) {
             int shardIndex = coordinator.shardCoordinators.size();
-            ShardCoordinator shardCoordinator = new ShardCoordinator(
-                    services, shard, partitionId -> partitionId.getShardIndex(shards.size()) == shardIndex);
+            ShardCoordinator shardCoordinator = new ShardCoordinator(brokerId, shard.getEventLoop(), partitionId -> partitionId.getShardIndex(shards.size()) == shardIndex,
+ leadership -> new PartitionCoordinator(shard.getEventLoop(), leadership, environment.random(), metrics,
+ failureHandler -> new LoadedPartition(environment, config, shard, leadership, budget, patternWorker, metrics, failureHandler)));
             coordinator.shardCoordinators.add(shardCoordinator);
             Runnable imageListener = () -> coordinator.applyImage(shard.getImage(), shardCoordinator);
             shard.getEventLoop().execute(() -> {
@@ -77,7 +84,7 @@ public final class GroupCoordinator {
     public CompletableFuture<JoinGroupResponseData> joinGroup(RequestOrigin origin, JoinGroupRequestData request) {
         return submitRequest(
                 request.groupId(),
-                GroupOperation.createDeferred(table -> MembershipRequests.joinGroup(table, origin, request)));
+                GroupOperation.createDeferred(groups -> MembershipRequests.joinGroup(groups.table(), origin, request)));
     }
 
     /** During a load the member is told to join again, since clients do not retry this request. */
@@ -85,7 +92,7 @@ public final class GroupCoordinator {
         return answerDuringLoad(
                 submitRequest(
                         request.groupId(),
-                        GroupOperation.createDeferred(table -> MembershipRequests.syncGroup(table, request))),
+                        GroupOperation.createDeferred(groups -> MembershipRequests.syncGroup(groups.table(), request))),
                 () -> new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
     }
 
@@ -94,14 +101,14 @@ public final class GroupCoordinator {
         return answerDuringLoad(
                 submitRequest(
                         request.groupId(),
-                        GroupOperation.createWrite(table -> MembershipRequests.handleHeartbeat(table, request))),
+                        GroupOperation.createWrite(groups -> MembershipRequests.handleHeartbeat(groups.table(), request))),
                 HeartbeatResponseData::new);
     }
 
     /** Removes the members of {@code request}, which has the form of version 3 or later. */
     public CompletableFuture<LeaveGroupResponseData> leaveGroup(LeaveGroupRequestData request) {
         return submitRequest(
-                request.groupId(), GroupOperation.createWrite(table -> MembershipRequests.leaveGroup(table, request)));
+                request.groupId(), GroupOperation.createWrite(groups -> MembershipRequests.leaveGroup(groups.table(), request)));
     }
 
     public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
@@ -109,36 +116,36 @@ public final class GroupCoordinator {
         return submitRequest(
                 request.groupId(),
                 GroupOperation.createWrite(
-                        table -> MembershipRequests.handleConsumerHeartbeat(table, origin, request)));
+                        groups -> MembershipRequests.handleConsumerHeartbeat(groups.table(), origin, request)));
     }
 
     public CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request) {
         return submitRequest(
-                request.groupId(), GroupOperation.createWrite(table -> OffsetRequests.commitOffsets(table, request)));
+                request.groupId(), GroupOperation.createWrite(groups -> groups.offsets().commitOffsets(request)));
     }
 
     public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchOffsets(
             OffsetFetchRequestData.OffsetFetchRequestGroup request) {
         return submitRequest(
-                request.groupId(), GroupOperation.createRead(table -> OffsetRequests.fetchOffsets(table, request)));
+                request.groupId(), GroupOperation.createRead(groups -> groups.offsets().fetchOffsets(request)));
     }
 
     public CompletableFuture<OffsetDeleteResponseData> deleteOffsets(OffsetDeleteRequestData request) {
         return submitRequest(
-                request.groupId(), GroupOperation.createWrite(table -> OffsetRequests.deleteOffsets(table, request)));
+                request.groupId(), GroupOperation.createWrite(groups -> groups.offsets().deleteOffsets(request)));
     }
 
     public CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(String groupId) {
-        return submitRequest(groupId, GroupOperation.createRead(table -> AdminRequests.describeGroup(table, groupId)));
+        return submitRequest(groupId, GroupOperation.createRead(groups -> AdminRequests.describeGroup(groups.table(), groupId)));
     }
 
     public CompletableFuture<ConsumerGroupDescribeResponseData.DescribedGroup> describeConsumerGroup(String groupId) {
         return submitRequest(
-                groupId, GroupOperation.createRead(table -> AdminRequests.describeConsumerGroup(table, groupId)));
+                groupId, GroupOperation.createRead(groups -> AdminRequests.describeConsumerGroup(groups.table(), groupId)));
     }
 
     public CompletableFuture<String> deleteGroup(String groupId) {
-        return submitRequest(groupId, GroupOperation.createWrite(table -> AdminRequests.deleteGroup(table, groupId)));
+        return submitRequest(groupId, GroupOperation.createWrite(groups -> AdminRequests.deleteGroup(groups.table(), groupId)));
     }
 
     /** Lists the groups of the partitions that this broker leads. It fails with a retriable error rather than omit any. */
@@ -152,7 +159,7 @@ public final class GroupCoordinator {
                 result = result.thenCombine(
                         submitRequest(
                                 new PartitionId(topic.topicId(), index),
-                                GroupOperation.createRead(AdminRequests::listGroups)),
+                                GroupOperation.createRead(groups -> AdminRequests.listGroups(groups.table()))),
                         (first, second) ->
                                 Stream.concat(first.stream(), second.stream()).toList());
             }

@@ -10,23 +10,23 @@ import java.util.function.Function;
  *
  * @param needsConfirmation whether it only reads, so that no append proves that this broker still leads
  */
-record GroupOperation<T>(boolean needsConfirmation, Function<GroupTable, CompletableFuture<T>> action) {
-    static <T> GroupOperation<T> createRead(Function<GroupTable, T> action) {
+record GroupOperation<T>(boolean needsConfirmation, Function<LoadedGroups, CompletableFuture<T>> action) {
+    static <T> GroupOperation<T> createRead(Function<LoadedGroups, T> action) {
         return new GroupOperation<>(true, action.andThen(CompletableFuture::completedFuture));
     }
 
-    static <T> GroupOperation<T> createWrite(Function<GroupTable, T> action) {
+    static <T> GroupOperation<T> createWrite(Function<LoadedGroups, T> action) {
         return new GroupOperation<>(false, action.andThen(CompletableFuture::completedFuture));
     }
 
     /** Creates an operation whose result may depend on later requests of other members. */
-    static <T> GroupOperation<T> createDeferred(Function<GroupTable, CompletableFuture<T>> action) {
+    static <T> GroupOperation<T> createDeferred(Function<LoadedGroups, CompletableFuture<T>> action) {
         return new GroupOperation<>(false, action);
     }
 
-    CompletableFuture<T> applyTo(GroupTable table) {
+    CompletableFuture<T> applyTo(LoadedGroups groups) {
         try {
-            return action.apply(table);
+            return action.apply(groups);
         } catch (RequestException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }

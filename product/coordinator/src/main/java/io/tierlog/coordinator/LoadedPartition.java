@@ -1,5 +1,18 @@
 package io.tierlog.coordinator;
 
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Worker;
+import io.tierlog.coordinator.classic.ClassicGroup;
+import io.tierlog.coordinator.consumer.ConsumerGroup;
+import io.tierlog.coordinator.state.OffsetRequests;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import io.tierlog.coordinator.log.GroupRecord;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.coordinator.log.GroupCheckpointer;
@@ -9,7 +22,6 @@ import io.tierlog.coordinator.log.LogLoader;
 import io.tierlog.coordinator.log.LogWriter;
 import io.tierlog.coordinator.log.OffsetsLog;
 import io.tierlog.coordinator.membership.Deadline;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.state.GroupTable;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -27,12 +39,12 @@ import org.jspecify.annotations.Nullable;
 final class LoadedPartition {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMinutes(1);
 
-    private final CoordinatorServices services;
+    private final CoordinatorConfig config; private final Clock clock; private final CoordinatorMetrics metrics;
     private final EventLoop loop;
     private final LogChannel channel;
     private final LogWriter writer;
     private final LeadershipConfirmer confirmer;
-    private final GroupContext context;
+    private final Deadlines deadlines; private final StateBudget budget; private final LoadedGroups groups;
     private final GroupTable table;
     private final Deadline maintenance;
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
@@ -41,21 +53,26 @@ final class LoadedPartition {
     /** Null until the load has completed. */
     private @Nullable GroupCheckpointer checkpointer;
 
-    LoadedPartition(
-            CoordinatorServices services,
-            CoordinatorHost shard,
-            OffsetsLog.Leadership leadership,
-            Consumer<Throwable> failureHandler) {
-        this.services = services;
+    LoadedPartition(NodeEnvironment environment, CoordinatorConfig config, CoordinatorHost shard, OffsetsLog.Leadership leadership,
+ StateBudget brokerBudget, Worker patternWorker, CoordinatorMetrics metrics, Consumer<Throwable> failureHandler) {
+ this.config = config; this.clock = environment.clock(); this.metrics = metrics;
         this.loop = shard.getEventLoop();
         this.channel = new LogChannel(shard, leadership, loop, shard::getImage, failureHandler);
         this.writer = new LogWriter(
-                channel, services.environment().clock(), services.config().maxFragmentBytes(), this::onEntryCommitted);
+                channel, clock, config.maxFragmentBytes(), this::onEntryCommitted);
         this.confirmer = new LeadershipConfirmer(channel);
-        this.context = new GroupContext(
-                services.environment(), loop, services.config().groups(), shard::getImage, writer::writeRecord);
-        this.table = new GroupTable(context);
-        this.maintenance = context.createDeadline(this::runMaintenance);
+        this.deadlines = new Deadlines(loop, clock);
+ GroupConfig groupConfig = config.groups();
+ this.budget = brokerBudget.createChild(groupConfig.maxStateBytes());
+ metrics.addBudget(budget);
+ MemberIds memberIds = new MemberIds(environment::generateId);
+ Supplier<MetadataImage> imageSupplier = shard::getImage;
+ Consumer<GroupRecord> recordWriter = writer::writeRecord;
+ this.table = new GroupTable(groupConfig, budget, imageSupplier, recordWriter,
+ groupId -> new ClassicGroup(groupConfig, budget, deadlines, memberIds, imageSupplier, recordWriter, groupId),
+ groupId -> new ConsumerGroup(groupConfig, budget, clock, deadlines, patternWorker, memberIds, imageSupplier, recordWriter, groupId));
+ this.groups = new LoadedGroups(table, new OffsetRequests(table, groupConfig, budget, imageSupplier, recordWriter));
+        this.maintenance = deadlines.createDeadline(this::runMaintenance);
     }
 
     /**
@@ -68,8 +85,8 @@ final class LoadedPartition {
             checkpointer = new GroupCheckpointer(
                     channel,
                     writer,
-                    services.environment().clock(),
-                    services.config().checkpoints(),
+                    clock,
+                    config.checkpoints(),
                     table,
                     loadedBytes);
             table.resumeGroups();
@@ -92,17 +109,17 @@ final class LoadedPartition {
     }
 
     <T> void executeRequest(GroupOperation<T> operation, CompletableFuture<T> response) {
-        if (pendingResponses.size() >= services.config().maxPendingRequestCount()) {
+        if (pendingResponses.size() >= config.maxPendingRequestCount()) {
             response.completeExceptionally(new RequestException(
                     Errors.COORDINATOR_LOAD_IN_PROGRESS,
                     "The coordinator has pendingRequestCount=%d".formatted(pendingResponses.size())));
             return;
         }
-        services.requestCount().increment();
+        metrics.recordRequest();
         long requestId = nextRequestId++;
         pendingResponses.put(requestId, response);
         channel.runTask(() -> {
-            CompletableFuture<T> result = operation.applyTo(table);
+            CompletableFuture<T> result = operation.applyTo(groups);
             Runnable respond = () -> writer.awaitCommit(() -> {
                 pendingResponses.remove(requestId);
                 if (result.isCompletedExceptionally()) {
@@ -132,7 +149,7 @@ final class LoadedPartition {
     /** Discards the state, and fails every pending request with {@code refusal}. */
     void close(RequestException refusal) {
         channel.close();
-        context.cancelDeadlines();
+        deadlines.cancelAll(); budget.releaseAllBytes(); metrics.removeBudget(budget);
         List<CompletableFuture<?>> responses = List.copyOf(pendingResponses.values());
         pendingResponses.clear();
         responses.forEach(response -> response.completeExceptionally(refusal));

@@ -1,5 +1,9 @@
 package io.tierlog.coordinator;
 
+import io.tierlog.common.io.EventLoop;
+import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Timer;
@@ -18,8 +22,7 @@ import org.slf4j.LoggerFactory;
 final class PartitionCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionCoordinator.class);
 
-    private final CoordinatorServices services;
-    private final CoordinatorHost shard;
+    private final EventLoop loop; private final CoordinatorMetrics metrics; private final Function<Consumer<Throwable>, LoadedPartition> partitionFactory;
     private final OffsetsLog.Leadership leadership;
     private final Backoff backoff;
     private @Nullable LoadedPartition partition;
@@ -27,14 +30,13 @@ final class PartitionCoordinator {
     private boolean appendOutcomeUnknown;
     private boolean failureLogged;
 
-    PartitionCoordinator(CoordinatorServices services, CoordinatorHost shard, OffsetsLog.Leadership leadership) {
-        this.services = services;
-        this.shard = shard;
+    /** Creates a coordinator; {@code partitionFactory} returns an empty state that reports failures to its argument. */
+PartitionCoordinator(EventLoop loop, OffsetsLog.Leadership leadership, RandomGenerator random, CoordinatorMetrics metrics, Function<Consumer<Throwable>, LoadedPartition> partitionFactory) { this.loop = loop; this.metrics = metrics; this.partitionFactory = partitionFactory;
         this.leadership = leadership;
         this.backoff = new Backoff(
                 Duration.ofMillis(20),
                 Duration.ofSeconds(1),
-                services.environment().random());
+                random);
     }
 
     int getLeaderEpoch() {
@@ -43,7 +45,7 @@ final class PartitionCoordinator {
 
     void startLoading() {
         reloadTimer = null;
-        partition = new LoadedPartition(services, shard, leadership, this::onFailure);
+        partition = partitionFactory.apply(this::onFailure);
         partition.loadGroups(appendOutcomeUnknown, () -> {
             appendOutcomeUnknown = false;
             failureLogged = false;
@@ -76,7 +78,7 @@ final class PartitionCoordinator {
     }
 
     private void onFailure(Throwable failure) {
-        services.failureCount().increment();
+        metrics.recordFailure();
         if (!failureLogged) {
             failureLogged = true;
             if (failure instanceof RequestException) {
@@ -89,7 +91,7 @@ final class PartitionCoordinator {
             }
         }
         appendOutcomeUnknown |= partition != null && partition.hasUncommittedRecords();
-        reloadTimer = shard.getEventLoop().schedule(backoff.computeNextDelay(), this::startLoading);
+        reloadTimer = loop.schedule(backoff.computeNextDelay(), this::startLoading);
         discardState(String.valueOf(failure.getMessage()));
     }
 

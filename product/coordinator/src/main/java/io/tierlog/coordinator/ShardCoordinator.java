@@ -1,5 +1,7 @@
 package io.tierlog.coordinator;
 
+import io.tierlog.common.io.EventLoop;
+import java.util.function.Function;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.log.OffsetsLog;
@@ -13,14 +15,11 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Runs a coordinator for each partition of the offsets topic that this broker leads and this shard owns. Owned by the shard. */
 final class ShardCoordinator {
-    private final CoordinatorServices services;
-    private final CoordinatorHost shard;
+    private final int brokerId; private final EventLoop loop; private final Function<OffsetsLog.Leadership, PartitionCoordinator> coordinatorFactory;
     private final Predicate<PartitionId> ownership;
     private final NavigableMap<PartitionId, PartitionCoordinator> coordinators = new TreeMap<>();
 
-    ShardCoordinator(CoordinatorServices services, CoordinatorHost shard, Predicate<PartitionId> ownership) {
-        this.services = services;
-        this.shard = shard;
+    ShardCoordinator(int brokerId, EventLoop loop, Predicate<PartitionId> ownership, Function<OffsetsLog.Leadership, PartitionCoordinator> coordinatorFactory) { this.brokerId = brokerId; this.loop = loop; this.coordinatorFactory = coordinatorFactory;
         this.ownership = ownership;
     }
 
@@ -38,7 +37,7 @@ final class ShardCoordinator {
     /** Runs {@code operation} on this shard. Thread-safe. */
     <T> CompletableFuture<T> submitRequest(PartitionId partitionId, GroupOperation<T> operation) {
         CompletableFuture<T> response = new CompletableFuture<>();
-        shard.getEventLoop().execute(() -> {
+        loop.execute(() -> {
             PartitionCoordinator coordinator = coordinators.get(partitionId);
             if (coordinator != null) {
                 coordinator.executeRequest(operation, response);
@@ -46,14 +45,14 @@ final class ShardCoordinator {
                 response.completeExceptionally(new RequestException(
                         Errors.NOT_COORDINATOR,
                         "brokerId=%d is not the writable leader of partition=%s"
-                                .formatted(services.brokerId(), partitionId)));
+                                .formatted(brokerId, partitionId)));
             }
         });
         return response;
     }
 
     private void updateCoordinator(PartitionId partitionId, PartitionState state) {
-        boolean leads = state.leaderId() == services.brokerId() && state.hasWritableLeader();
+        boolean leads = state.leaderId() == brokerId && state.hasWritableLeader();
         PartitionCoordinator coordinator = coordinators.get(partitionId);
         if (coordinator != null) {
             if (leads && coordinator.getLeaderEpoch() == state.leaderEpoch()) {
@@ -64,8 +63,7 @@ final class ShardCoordinator {
             coordinator.close();
         }
         if (leads) {
-            coordinator = new PartitionCoordinator(
-                    services, shard, new OffsetsLog.Leadership(partitionId, state.leaderEpoch()));
+            coordinator = coordinatorFactory.apply( new OffsetsLog.Leadership(partitionId, state.leaderEpoch()));
             coordinators.put(partitionId, coordinator);
             coordinator.startLoading();
         }

@@ -1,5 +1,8 @@
 package io.tierlog.coordinator;
 
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.format.BlobFormat;
@@ -48,7 +51,7 @@ class CommittedOffsetTest {
 
     @Test
     void sharesAppendsAndConfirmationsAmongConcurrentRequests() {
-        FakeBroker large = new FakeBroker(1, CoordinatorConfig.createDefault());
+        FakeBroker large = new FakeBroker(1, CoordinatorConfig.createDefault(Duration.ofDays(400), 192 << 20));
         large.confirmationCount = 0;
         IntStream.range(0, 200)
                 .mapToObj(index -> large.commitOffset("group-" + index, index))
@@ -111,7 +114,7 @@ class CommittedOffsetTest {
     @Test
     void staysUnavailableWhenLogHasNewerVersion() {
         broker.await(broker.commitOffset("billing", 5));
-        byte[] entry = new BlobFormat("Consumer group entry", 0x544C4752, 2).encode(new byte[0]);
+        byte[] entry = new BlobFormat("Consumer group entry", 0x544C4752, 3).encode(new byte[0]);
         byte[] value =
                 ByteBuffer.allocate(1 + entry.length).put((byte) 3).put(entry).array();
         broker.batches.put(
@@ -160,6 +163,37 @@ class CommittedOffsetTest {
         small.await(small.coordinator.deleteGroup("first"));
         small.await(small.commitOffset("second", 1));
         assertThat(small.awaitRefusal(small.commitOffset("x".repeat(1025), 1))).isEqualTo(Errors.INVALID_GROUP_ID);
+    }
+
+    /** Fifteen groups a day commit offsets of 3,000 partitions, in a cluster of three brokers with the default memory. */
+    @Test
+    void holds400DaysOfOneOffGroupsAndReportsItsUsage() {
+        // One of 16 partitions, on a broker that leads 6 of them.
+        FakeBroker large = new FakeBroker(1, CoordinatorConfig.createDefault(Duration.ofDays(400), (192 << 20) / 6));
+        large.setTopic(FakeBroker.TOPIC, 3000);
+        var topic = new OffsetCommitRequestTopic().setName(FakeBroker.TOPIC);
+        IntStream.range(0, 3000).forEach(index -> topic.partitions().add(new OffsetCommitRequestPartition().setPartitionIndex(index).setCommittedOffset(7)));
+        for (int index = 0; index < 15 * 400 / 16; index++) {
+            large.await(large.coordinator.commitOffsets(new OffsetCommitRequestData().setGroupId("one-off-" + index).setTopics(List.of(topic))));
+        }
+        double usageRatio = large.getUsageRatio();
+        assertThat(usageRatio).isBetween(0.5, 0.9);
+        large.failOver();
+        assertThat(large.getUsageRatio()).isEqualTo(usageRatio);
+        assertThat(large.await(large.fetchOffset("one-off-0"))).isEqualTo(7);
+        large.deleteTopic(FakeBroker.TOPIC);
+        large.advanceClusterTime(Duration.ofMinutes(10));
+        assertThat(large.getUsageRatio()).isZero();
+    }
+
+    @Test
+    void expiresOffsetsAfterConfiguredRetention() {
+        FakeBroker configured = new FakeBroker(1, CoordinatorConfig.createDefault(Duration.ofDays(7), 192 << 20));
+        configured.await(configured.commitOffset("weekly", 1));
+        configured.advanceClusterTime(Duration.ofDays(6));
+        assertThat(configured.await(configured.fetchOffset("weekly"))).isEqualTo(1);
+        configured.advanceClusterTime(Duration.ofDays(1));
+        assertThat(configured.await(configured.fetchOffset("weekly"))).isEqualTo(-1);
     }
 
     /** Each group's offsets only grow, so a read must show at least what was acknowledged or read before it was sent. */

@@ -1,5 +1,7 @@
 package io.tierlog.coordinator;
 
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
@@ -65,6 +67,101 @@ class ConsumerProtocolTest {
 
         reconcileMembers(List.of(slow, joiner));
         assertThat(joiner.owned).hasSize(3);
+    }
+
+    /** The member has received its new partitions, and its callback delays the report for most of the rebalance timeout. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsPartitionDuringSlowCallback(boolean repeatsReportAfterFailover) {
+        Member slow = new Member(null);
+        Member departing = new Member(null);
+        reconcileMembers(List.of(slow, departing));
+        departing.leaveGroup();
+        List<PartitionId> earlierPartitions = slow.owned;
+        List<PartitionId> laterPartitions = slow.exchangeHeartbeat().owned;
+        Member joiner = new Member(null).exchangeHeartbeat();
+
+        slow.owned = earlierPartitions;
+        broker.await(slow.sendHeartbeat(slow.createRequest()));
+        for (int second = 0; second < 15; second++) {
+            broker.runFor(1000);
+            slow.reportsPartitions = repeatsReportAfterFailover;
+            if (repeatsReportAfterFailover) {
+                broker.failOver();
+            }
+            broker.await(slow.sendHeartbeat(slow.createRequest()));
+            assertThat(joiner.exchangeHeartbeat().owned).isEmpty();
+        }
+
+        slow.owned = laterPartitions;
+        slow.reportsPartitions = true;
+        reconcileMembers(List.of(slow, joiner));
+        assertThat(joiner.owned).hasSize(3).doesNotContainAnyElementsOf(slow.owned);
+    }
+
+    @Test
+    void removesMemberThatNeverConfirmsPartitionsThatItLoses() {
+        Member silent = new Member(null).exchangeHeartbeat();
+        Member waiting = new Member(null).exchangeHeartbeat();
+        broker.await(silent.sendHeartbeat(silent.createRequest().setTopicPartitions(List.of())));
+        broker.runFor(REBALANCE_TIMEOUT_MS - 1000);
+        broker.await(silent.sendHeartbeat(silent.createRequest().setTopicPartitions(null)));
+        assertThat(waiting.exchangeHeartbeat().owned).isEmpty();
+        broker.runFor(1000);
+        assertThat(waiting.exchangeHeartbeat().owned).hasSize(6);
+    }
+
+    @Test
+    void needsNoConfirmationForPartitionsOfDeletedTopic() {
+        Member member = new Member(null);
+        reconcileMembers(List.of(member));
+        broker.setTopic("depot-1", 3);
+        broker.await(member.sendHeartbeat(member.createRequest()));
+        broker.deleteTopic("depot-1");
+        member.reportsPartitions = true;
+        reconcileMembers(List.of(member));
+        assertThat(describeGroup().groupState()).isEqualTo("Stable");
+    }
+
+    /** Each expression is close to the limit, and has a long chain of transitions that consume no character. */
+    @ParameterizedTest
+    @ValueSource(strings = {"((a?){100}){6}", "(?:(?:a?){100}){12}", "(a{0,1000})?", "(?:(?:^){100}){24}a"})
+    void matchesDeepestAcceptedExpressionOnHalfOfDefaultStack(String regex) throws Exception {
+        broker.setTopic("a", 1);
+        Member member = new Member(null);
+        FutureTask<ConsumerGroupHeartbeatResponseData> heartbeat = new FutureTask<>(
+                () -> broker.await(member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex(regex))));
+        Thread.ofPlatform().stackSize(512 << 10).start(heartbeat);
+        assertThat(heartbeat.get().assignment().topicPartitions()).hasSize(2);
+    }
+
+    @Test
+    void matchesManyTopicsInBackgroundAndKeepsAssignmentMeanwhile() {
+        IntStream.range(0, 3000).forEach(index -> broker.setTopic("other-" + index, 1));
+        broker.setTopic("depot-1", 3);
+        Member member = new Member(null).exchangeHeartbeat();
+        assertThat(member.owned).isEmpty();
+        reconcileMembers(List.of(member));
+        assertThat(member.owned).hasSize(9);
+
+        broker.failOver();
+        assertThat(member.exchangeHeartbeat().owned).hasSize(9);
+        broker.setTopic("depot-2", 3);
+        assertThat(member.exchangeHeartbeat().owned).hasSize(9);
+        reconcileMembers(List.of(member));
+        assertThat(member.owned).hasSize(12);
+    }
+
+    @Test
+    void limitsDistinctExpressionsOfGroup() {
+        for (int index = 0; index < 16; index++) {
+            Member member = new Member(null);
+            broker.await(member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("a" + index)));
+        }
+        Member member = new Member(null);
+        assertThat(broker.awaitRefusal(member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("b"))))
+                .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+        broker.await(member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("a0")));
     }
 
     @Test
@@ -161,13 +258,28 @@ class ConsumerProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}"})
+    @ValueSource(strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}", "((a?){100}){50}"})
     void refusesInvalidOrExplosiveRegularExpression(String regex) {
         Member member = new Member(null);
         assertThat(broker.awaitRefusal(
                         member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex(regex))))
                 .isEqualTo(Errors.INVALID_REGULAR_EXPRESSION);
         assertThat(broker.await(broker.coordinator.listGroups())).isEmpty();
+    }
+
+    @Test
+    void acceptsMembersOfExistingGroupWhenOffsetsFillCoordinator() {
+        broker = new FakeBroker(1, FakeBroker.createConfigWithLimits(10, 100_000));
+        broker.await(broker.commitOffset(GROUP_ID, 1));
+        int groupCount = 0;
+        while (broker.await(broker.commitOffset("one-off-" + groupCount, 1).handle((_, failure) -> failure == null))) {
+            groupCount++;
+        }
+        assertThat(groupCount).isBetween(40, 60);
+
+        Member member = new Member(null).exchangeHeartbeat();
+        assertThat(member.owned).hasSize(6);
+        broker.await(broker.commitOffset(GROUP_ID, member.memberId, member.epoch, 5, 1));
     }
 
     @Test

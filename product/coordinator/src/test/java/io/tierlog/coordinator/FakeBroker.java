@@ -92,8 +92,7 @@ final class FakeBroker implements CoordinatorHost {
                         groups.maxOffsetMetadataLength(),
                         maxStateBytes),
                 config.checkpoints(),
-                256,
-                100);
+                256, 100, config.maxBrokerStateBytes());
     }
 
     FakeBroker(long seed, CoordinatorConfig config) {
@@ -170,7 +169,9 @@ final class FakeBroker implements CoordinatorHost {
         failOver();
     }
 
-    /** Returns how often the coordinator discarded its state within a leader epoch. */
+    double getUsageRatio() { return environment.metrics().getValue(CoordinatorMetrics.USAGE_RATIO); }
+
+/** Returns how often the coordinator discarded its state within a leader epoch. */
     double getFailureCount() {
         return environment.metrics().getValue("group_coordinator_failures_total");
     }

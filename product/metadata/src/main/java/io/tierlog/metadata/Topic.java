@@ -21,10 +21,7 @@ public record Topic(UUID topicId, String name, TopicConfig config, List<Partitio
         return TopicPolicy.selectPolicy(name);
     }
 
-    /** Returns {@link TopicPolicy#internal}. */
-    public boolean isInternal() {
-        return getPolicy().internal();
-    }
+    
 
     /** Returns the replication factor of the first partition, which new partitions get too. */
     public int getReplicationFactor() {

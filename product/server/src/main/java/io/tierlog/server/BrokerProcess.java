@@ -1,5 +1,6 @@
 package io.tierlog.server;
 
+import io.tierlog.coordinator.CoordinatorConfig;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.util.internal.PlatformDependent;
 import io.tierlog.broker.Broker;
@@ -126,8 +127,7 @@ public final class BrokerProcess implements AutoCloseable {
             resources.push(KafkaServer.startListener(
                     services,
                     broker.getLogServices(),
-                    broker.getConnectionLoopServices(),
-                    ListenerConfig.createDefault(
+                    broker.getConnectionLoopServices(), CoordinatorConfig.createDefault(config.offsetsRetention(), budget.heap().groupStateBytes()), ListenerConfig.createDefault(
                             broker.getLogServices().size()
                                     + broker.getConnectionLoopServices().size(),
                             budget)));

@@ -20,12 +20,12 @@ public final class KafkaServer {
     public static KafkaListener startListener(
             BrokerServices broker,
             List<LogService> logServices,
-            List<LogService> connectionLoopServices,
+            List<LogService> connectionLoopServices, CoordinatorConfig coordinatorConfig,
             ListenerConfig config)
             throws IOException {
         GroupCoordinator coordinator = OffsetsTopicAccess.startCoordinator(
                 broker.environment(),
-                CoordinatorConfig.createDefault(),
+                coordinatorConfig,
                 broker.config().nodeId(),
                 logServices);
         Function<List<LogService>, List<KafkaListener.Shard>> createShards = services -> services.stream()

@@ -44,7 +44,9 @@ final class Settings {
             "producer.id.expiration.ms",
             value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
 
-    static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
+    static final Setting<Duration> OFFSETS_RETENTION = new Setting<>("offsets.retention.ms", value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE)));
+
+ static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
             "scrub.bytes.per.second", value -> value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE));
     static final Setting<Duration> SCRUB_INTERVAL = new Setting<>(
             "scrub.interval.ms",
@@ -88,7 +90,7 @@ final class Settings {
             SCRUB_BYTES_PER_SECOND,
             SCRUB_INTERVAL,
             SHARD_COUNT,
-            PRODUCER_ID_EXPIRATION);
+            PRODUCER_ID_EXPIRATION, OFFSETS_RETENTION);
 
     private Settings() {}
 
@@ -120,7 +122,7 @@ final class Settings {
     }
 
     private static Setting<Path> createPathSetting(String key) {
-        return new Setting<>(key, value -> Path.of(value).toAbsolutePath());
+        return new Setting<>(key, value -> TypedInput.parsePath(value).toAbsolutePath());
     }
 
     private static boolean parseBoolean(String value) {

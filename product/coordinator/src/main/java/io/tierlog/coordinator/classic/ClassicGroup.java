@@ -1,12 +1,18 @@
 package io.tierlog.coordinator.classic;
 
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import java.util.HashMap;
@@ -36,16 +42,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of the classic protocol, in which a member computes the assignment. Owned by the shard. */
 public final class ClassicGroup implements Membership {
-    private final GroupContext context;
+    private final GroupConfig config;
+private final StateBudget budget;
+private final MemberIds memberIds;
     private final String groupId;
     private final ClassicMembers members;
     private final Rebalancer rebalancer;
 
-    public ClassicGroup(GroupContext context, String groupId) {
-        this.context = context;
+    public ClassicGroup(GroupConfig config, StateBudget budget, Deadlines deadlines, MemberIds memberIds, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter, String groupId) {
+        this.config = config;
+this.budget = budget;
+this.memberIds = memberIds;
         this.groupId = groupId;
-        this.members = new ClassicMembers(context, groupId);
-        this.rebalancer = new Rebalancer(context, groupId, members);
+        this.members = new ClassicMembers(config, budget, deadlines, memberIds, groupId);
+        this.rebalancer = new Rebalancer(config, deadlines, imageSupplier, recordWriter, groupId, members);
     }
 
     public CompletableFuture<JoinGroupResponseData> joinGroup(RequestOrigin origin, JoinGroupRequestData request) {
@@ -90,11 +100,11 @@ public final class ClassicGroup implements Membership {
                 .mapToLong(other -> other.assignment.length)
                 .sum();
         for (SyncGroupRequestData.SyncGroupRequestAssignment entry : request.assignments()) {
-            context.checkMemberBytes("assignment", entry.assignment().length);
+            config.checkMemberBytes("assignment", entry.assignment().length);
             assignments.put(entry.memberId(), entry.assignment());
             growthBytes += entry.assignment().length;
         }
-        context.checkCapacity(groupId, growthBytes, Errors.GROUP_MAX_SIZE_REACHED);
+        budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS, growthBytes, Errors.GROUP_MAX_SIZE_REACHED);
         return rebalancer.awaitAssignment(member, assignments);
     }
 
@@ -233,7 +243,7 @@ public final class ClassicGroup implements Membership {
 
     /** Returns the protocols of a valid request, without duplicates. {@code existing} is the member that joins again. */
     private List<Protocol> validateJoin(JoinGroupRequestData request, @Nullable ClassicMember existing) {
-        GroupConfig config = context.getConfig();
+        
         if (request.sessionTimeoutMs() < config.minSessionTimeout().toMillis()
                 || request.sessionTimeoutMs() > config.maxSessionTimeout().toMillis()) {
             throw new RequestException(
@@ -244,8 +254,8 @@ public final class ClassicGroup implements Membership {
                                     config.minSessionTimeout().toMillis(),
                                     config.maxSessionTimeout().toMillis()));
         }
-        GroupContext.checkIdLength("groupInstanceId", request.groupInstanceId());
-        GroupContext.checkIdLength("protocolType", request.protocolType());
+        MemberIds.checkIdLength("groupInstanceId", request.groupInstanceId());
+        MemberIds.checkIdLength("protocolType", request.protocolType());
         Set<String> names = new HashSet<>();
         List<Protocol> protocols = request.protocols().stream()
                 .filter(protocol -> names.add(protocol.name()))
@@ -257,12 +267,11 @@ public final class ClassicGroup implements Membership {
             throw createProtocolException();
         }
         long sizeBytes = ClassicMember.estimateBytes(protocols);
-        context.checkMemberBytes("protocol metadata", sizeBytes);
+        config.checkMemberBytes("protocol metadata", sizeBytes);
         if (existing == null) {
-            context.checkMemberCount(groupId, members.getCount());
+            config.checkMemberCount(groupId, members.getCount());
         }
-        context.checkCapacity(
-                groupId,
+        budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS,
                 sizeBytes - (existing == null ? 0 : ClassicMember.estimateBytes(existing.protocols)),
                 Errors.GROUP_MAX_SIZE_REACHED);
         return protocols;
@@ -315,7 +324,7 @@ public final class ClassicGroup implements Membership {
     private ClassicMember addMember(RequestOrigin origin, JoinGroupRequestData request) {
         String instanceId = request.groupInstanceId();
         String memberId = request.memberId().isEmpty()
-                ? context.generateMemberId(Objects.requireNonNullElse(instanceId, origin.clientId()))
+                ? memberIds.generateMemberId(Objects.requireNonNullElse(instanceId, origin.clientId()))
                 : request.memberId();
         return members.addMember(
                 new MemberIdentity(memberId, instanceId, origin.clientId(), origin.clientHost()), this::expireMember);

@@ -1,9 +1,16 @@
 package io.tierlog.coordinator.classic;
 
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import io.tierlog.coordinator.log.GroupRecord;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadline;
-import io.tierlog.coordinator.membership.GroupContext;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -42,9 +49,9 @@ final class ClassicMember {
     /** Whether the log has this member. */
     boolean stored;
 
-    ClassicMember(GroupContext context, MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
+    ClassicMember(Deadlines deadlines, MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
         this.identity = identity;
-        this.session = context.createDeadline(() -> expiryHandler.accept(this));
+        this.session = deadlines.createDeadline(() -> expiryHandler.accept(this));
     }
 
     static long estimateBytes(List<Protocol> protocols) {

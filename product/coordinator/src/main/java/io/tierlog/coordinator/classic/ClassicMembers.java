@@ -1,9 +1,17 @@
 package io.tierlog.coordinator.classic;
 
+import org.apache.kafka.common.protocol.Errors;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import io.tierlog.coordinator.log.GroupRecord;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadline;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.MemberIndex;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,14 +28,20 @@ import org.jspecify.annotations.Nullable;
 final class ClassicMembers {
     private static final int RESERVATION_BYTES = 512;
 
-    private final GroupContext context;
+    private final GroupConfig config;
+private final StateBudget budget;
+private final Deadlines deadlines;
+private final MemberIds memberIds;
     private final String groupId;
     private final MemberIndex<ClassicMember> index;
     private final Map<String, Integer> supporterCounts = new HashMap<>();
     private final Map<String, Deadline> reservedIds = new LinkedHashMap<>();
 
-    ClassicMembers(GroupContext context, String groupId) {
-        this.context = context;
+    ClassicMembers(GroupConfig config, StateBudget budget, Deadlines deadlines, MemberIds memberIds, String groupId) {
+        this.config = config;
+this.budget = budget;
+this.deadlines = deadlines;
+this.memberIds = memberIds;
         this.groupId = groupId;
         this.index = new MemberIndex<>(groupId, member -> member.identity);
     }
@@ -55,9 +69,9 @@ final class ClassicMembers {
     }
 
     ClassicMember addMember(MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
-        ClassicMember member = new ClassicMember(context, identity, expiryHandler);
+        ClassicMember member = new ClassicMember(deadlines, identity, expiryHandler);
         index.addMember(member);
-        context.addStateBytes(ClassicMember.estimateBytes(member.protocols));
+        budget.addMemberBytes(ClassicMember.estimateBytes(member.protocols));
         return member;
     }
 
@@ -65,7 +79,7 @@ final class ClassicMembers {
         index.removeMember(member);
         setProtocols(member, List.of());
         setAssignment(member, ClassicMember.NO_BYTES);
-        context.addStateBytes(-ClassicMember.estimateBytes(member.protocols));
+        budget.addMemberBytes(-ClassicMember.estimateBytes(member.protocols));
         member.session.cancel();
     }
 
@@ -73,12 +87,12 @@ final class ClassicMembers {
         member.protocols.forEach(protocol ->
                 supporterCounts.computeIfPresent(protocol.name(), (_, count) -> count == 1 ? null : count - 1));
         protocols.forEach(protocol -> supporterCounts.merge(protocol.name(), 1, Integer::sum));
-        context.addStateBytes(ClassicMember.estimateBytes(protocols) - ClassicMember.estimateBytes(member.protocols));
+        budget.addMemberBytes(ClassicMember.estimateBytes(protocols) - ClassicMember.estimateBytes(member.protocols));
         member.protocols = protocols;
     }
 
     void setAssignment(ClassicMember member, byte[] assignment) {
-        context.addStateBytes((long) assignment.length - member.assignment.length);
+        budget.addMemberBytes((long) assignment.length - member.assignment.length);
         member.assignment = assignment;
     }
 
@@ -110,12 +124,13 @@ final class ClassicMembers {
 
     /** Issues a member id with which a client can join within {@code timeoutMs}. */
     String reserveMemberId(String clientId, int timeoutMs) {
-        context.checkMemberCount(groupId, reservedIds.size());
-        String memberId = context.generateMemberId(clientId);
-        Deadline deadline = context.createDeadline(() -> releaseReservation(memberId));
+        config.checkMemberCount(groupId, reservedIds.size());
+        budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS, RESERVATION_BYTES, Errors.GROUP_MAX_SIZE_REACHED);
+String memberId = memberIds.generateMemberId(clientId);
+        Deadline deadline = deadlines.createDeadline(() -> releaseReservation(memberId));
         deadline.setTimeout(timeoutMs);
         reservedIds.put(memberId, deadline);
-        context.addStateBytes(RESERVATION_BYTES);
+        budget.addMemberBytes(RESERVATION_BYTES);
         return memberId;
     }
 
@@ -127,7 +142,7 @@ final class ClassicMembers {
         Deadline deadline = reservedIds.remove(memberId);
         if (deadline != null) {
             deadline.cancel();
-            context.addStateBytes(-RESERVATION_BYTES);
+            budget.addMemberBytes(-RESERVATION_BYTES);
         }
     }
 

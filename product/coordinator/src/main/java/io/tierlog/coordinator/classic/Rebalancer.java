@@ -1,8 +1,15 @@
 package io.tierlog.coordinator.classic;
 
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.membership.Deadline;
-import io.tierlog.coordinator.membership.GroupContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +28,9 @@ import org.slf4j.LoggerFactory;
 final class Rebalancer {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
 
-    private final GroupContext context;
+    private final GroupConfig config;
+private final Supplier<MetadataImage> imageSupplier;
+private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final ClassicMembers members;
     private final Deadline phaseDeadline;
@@ -34,12 +43,14 @@ final class Rebalancer {
     private int joinedCount;
     private long changeTimeMs;
 
-    Rebalancer(GroupContext context, String groupId, ClassicMembers members) {
-        this.context = context;
+    Rebalancer(GroupConfig config, Deadlines deadlines, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter, String groupId, ClassicMembers members) {
+        this.config = config;
+this.imageSupplier = imageSupplier;
+this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.members = members;
-        this.phaseDeadline = context.createDeadline(this::expirePhase);
-        this.initialDelay = context.createDeadline(this::completeJoinsIfReady);
+        this.phaseDeadline = deadlines.createDeadline(this::expirePhase);
+        this.initialDelay = deadlines.createDeadline(this::completeJoinsIfReady);
     }
 
     GroupState getState() {
@@ -63,7 +74,7 @@ final class Rebalancer {
     }
 
     void updateChangeTime() {
-        changeTimeMs = context.getImage().clusterTimeMs();
+        changeTimeMs = imageSupplier.get().clusterTimeMs();
     }
 
     boolean isLeader(ClassicMember member) {
@@ -81,7 +92,7 @@ final class Rebalancer {
         member.pendingJoin = response;
         member.renewSession();
         if (state == GroupState.EMPTY || initialDelay.isActive()) {
-            initialDelay.setTimeout(context.getConfig().initialRebalanceDelay().toMillis());
+            initialDelay.setTimeout(config.initialRebalanceDelay().toMillis());
         }
         startRebalance();
         return response;
@@ -126,7 +137,7 @@ final class Rebalancer {
         member.failSync(error);
         members.removeMember(member);
         if (member.stored) {
-            context.writeRecord(new GroupRecord.MemberRemoved(groupId, member.getMemberId()));
+            recordWriter.accept(new GroupRecord.MemberRemoved(groupId, member.getMemberId()));
         }
     }
 
@@ -157,13 +168,13 @@ final class Rebalancer {
 
     void writeGroup() {
         boolean rebalancing = state == GroupState.PREPARING_REBALANCE || state == GroupState.COMPLETING_REBALANCE;
-        context.writeRecord(new GroupRecord.ClassicGroupChanged(
+        recordWriter.accept(new GroupRecord.ClassicGroupChanged(
                 groupId, changeTimeMs, generationId, rebalancing, protocolType, protocolName, leaderId));
     }
 
     void writeMember(ClassicMember member) {
         member.stored = true;
-        context.writeRecord(new GroupRecord.ClassicMemberChanged(
+        recordWriter.accept(new GroupRecord.ClassicMemberChanged(
                 groupId,
                 member.identity,
                 member.sessionTimeoutMs,

@@ -1,11 +1,21 @@
 package io.tierlog.coordinator.consumer;
 
+import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.Topic;
+import java.util.stream.Stream;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Subscription;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.MemberIndex;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.RequestOrigin;
@@ -36,19 +46,29 @@ public final class ConsumerGroup implements Membership {
     private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroup.class);
     private static final int MEMBER_BYTES = 2048;
 
-    private final GroupContext context;
+    private final GroupConfig config;
+private final StateBudget budget;
+private final Deadlines deadlines;
+private final MemberIds memberIds;
+private final Supplier<MetadataImage> imageSupplier;
+private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final SubscriptionIndex subscriptions;
     private final Reconciler reconciler = new Reconciler();
     private final MemberIndex<ConsumerMember> members;
     private final TargetAssignment targets;
 
-    public ConsumerGroup(GroupContext context, String groupId) {
-        this.context = context;
+    public ConsumerGroup(GroupConfig config, StateBudget budget, Clock clock, Deadlines deadlines, Worker worker, MemberIds memberIds, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter, String groupId) {
+        this.config = config;
+this.budget = budget;
+this.deadlines = deadlines;
+this.memberIds = memberIds;
+this.imageSupplier = imageSupplier;
+this.recordWriter = recordWriter;
         this.groupId = groupId;
-        this.subscriptions = new SubscriptionIndex(context);
+        this.subscriptions = new SubscriptionIndex(budget, pattern -> new PatternResolver(pattern, worker, deadlines));
         this.members = new MemberIndex<>(groupId, member -> member.identity);
-        this.targets = new TargetAssignment(context, groupId, members, subscriptions, reconciler);
+        this.targets = new TargetAssignment(config, budget, clock, imageSupplier, recordWriter, groupId, members, subscriptions, reconciler);
     }
 
     public ConsumerGroupHeartbeatResponseData handleHeartbeat(
@@ -71,7 +91,7 @@ public final class ConsumerGroup implements Membership {
             reconciler.trimToTarget(member);
         }
         boolean reconciled = reconciler.reconcileMember(
-                member, targets.getAssignmentEpoch(), reportedPartitions, context.getMonotonicNanos());
+                member, targets.getAssignmentEpoch(), reportedPartitions, imageSupplier.get());
         if (changed || reconciled) {
             member.acknowledgedEpoch = request.memberEpoch();
             writeMember(member);
@@ -82,7 +102,7 @@ public final class ConsumerGroup implements Membership {
                 .setMemberId(member.getMemberId())
                 .setMemberEpoch(member.epoch)
                 .setHeartbeatIntervalMs(
-                        (int) context.getConfig().heartbeatInterval().toMillis())
+                        (int) config.heartbeatInterval().toMillis())
                 .setAssignment(sendsAssignment ? HeartbeatMessages.createAssignment(member.assigned.keySet()) : null);
     }
 
@@ -112,7 +132,7 @@ public final class ConsumerGroup implements Membership {
                 .setAssignmentEpoch(targets.getAssignmentEpoch())
                 .setAssignorName(subscriptions.selectAssignor().getName())
                 .setMembers(members.getAll().stream()
-                        .map(member -> MemberDescriptions.describeMember(member, context.getImage()))
+                        .map(member -> MemberDescriptions.describeMember(member, imageSupplier.get()))
                         .toList());
     }
 
@@ -121,7 +141,7 @@ public final class ConsumerGroup implements Membership {
     }
 
     public void replayMember(GroupRecord.ConsumerMemberChanged record) {
-        SubscriptionIndex.Entry entry = subscriptions.prepareEntry(record.subscription());
+        SubscriptionIndex.Entry entry = subscriptions.restoreEntry(record.subscription());
         ConsumerMember member = members.findMember(record.identity().memberId());
         if (member == null) {
             member = addMember(record.identity(), entry);
@@ -150,7 +170,7 @@ public final class ConsumerGroup implements Membership {
     public void resumeMembers() {
         for (ConsumerMember member : members.getAll()) {
             member.session.resumeSession();
-            reconciler.resumeMember(member, context.getMonotonicNanos());
+            reconciler.resumeMember(member);
         }
     }
 
@@ -204,10 +224,9 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public Optional<Set<String>> findSubscribedTopics() {
-        return Optional.of(subscriptions.resolvePartitionCounts(null).keySet().stream()
-                .map(topicId -> Objects.requireNonNull(context.getImage().getTopic(topicId))
-                        .name())
-                .collect(Collectors.toSet()));
+        Stream<String> assignedNames = targets.getTopicIds().stream()
+ .map(imageSupplier.get()::getTopic).filter(Objects::nonNull).map(Topic::name);
+ return Optional.of(Stream.concat(subscriptions.listTopicNames().stream(), assignedNames).collect(Collectors.toSet()));
     }
 
     /** A commit may overlap the heartbeat that raises the member's epoch, so an older epoch counts for partitions that it kept. */
@@ -234,7 +253,7 @@ public final class ConsumerGroup implements Membership {
                 .setProtocolType(getProtocolType())
                 .setProtocolData(subscriptions.selectAssignor().getName())
                 .setMembers(members.getAll().stream()
-                        .map(member -> MemberDescriptions.describeAsClassic(member, context.getImage()))
+                        .map(member -> MemberDescriptions.describeAsClassic(member, imageSupplier.get()))
                         .toList());
     }
 
@@ -245,7 +264,7 @@ public final class ConsumerGroup implements Membership {
         }
         ConsumerMember predecessor = members.findInstance(request.instanceId());
         if (predecessor == null) {
-            context.checkMemberCount(groupId, members.getCount());
+            config.checkMemberCount(groupId, members.getCount());
         } else if (!predecessor.hasDeparted()) {
             throw new RequestException(
                     Errors.UNRELEASED_INSTANCE_ID,
@@ -254,9 +273,9 @@ public final class ConsumerGroup implements Membership {
         }
         SubscriptionIndex.Entry entry = prepareSubscription(
                 Objects.requireNonNull(HeartbeatMessages.readSubscription(request, HeartbeatMessages.NO_SUBSCRIPTION)),
-                predecessor == null ? MEMBER_BYTES : 0);
+                predecessor == null ? null : predecessor.subscriptionEntry);
         String memberId =
-                request.memberId().isEmpty() ? context.generateMemberId(origin.clientId()) : request.memberId();
+                request.memberId().isEmpty() ? memberIds.generateMemberId(origin.clientId()) : request.memberId();
         ConsumerMember member = addMember(
                 new MemberIdentity(memberId, request.instanceId(), origin.clientId(), origin.clientHost()), entry);
         if (predecessor != null) {
@@ -288,7 +307,7 @@ public final class ConsumerGroup implements Membership {
         Subscription subscription = HeartbeatMessages.readSubscription(
                 request, request.memberEpoch() == 0 ? HeartbeatMessages.NO_SUBSCRIPTION : previous);
         if (subscription != null && !subscription.equals(previous)) {
-            setSubscription(member, prepareSubscription(subscription, 0));
+            setSubscription(member, prepareSubscription(subscription, member.subscriptionEntry));
             targets.raiseGroupEpoch();
             changed = true;
         }
@@ -303,11 +322,11 @@ public final class ConsumerGroup implements Membership {
         return changed;
     }
 
-    private SubscriptionIndex.Entry prepareSubscription(Subscription subscription, long otherGrowthBytes) {
-        context.checkMemberBytes("subscription", SubscriptionIndex.estimateBytes(subscription));
-        SubscriptionIndex.Entry entry = subscriptions.prepareEntry(subscription);
-        context.checkCapacity(
-                groupId, otherGrowthBytes + subscriptions.estimateGrowthBytes(entry), Errors.GROUP_MAX_SIZE_REACHED);
+    /** Checks the limits for a member that gives up {@code replaced}, or for a new member if that is null. */
+private SubscriptionIndex.Entry prepareSubscription(Subscription subscription, SubscriptionIndex.@Nullable Entry replaced) {
+        config.checkMemberBytes("subscription", SubscriptionIndex.estimateBytes(subscription));
+        SubscriptionIndex.Entry entry = subscriptions.prepareEntry(subscription, replaced);
+        budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS, (replaced == null ? MEMBER_BYTES : 0) + subscriptions.estimateGrowthBytes(entry), Errors.GROUP_MAX_SIZE_REACHED);
         return entry;
     }
 
@@ -332,10 +351,10 @@ public final class ConsumerGroup implements Membership {
     }
 
     private ConsumerMember addMember(MemberIdentity identity, SubscriptionIndex.Entry entry) {
-        ConsumerMember member = new ConsumerMember(context, groupId, identity, entry, this::removeMemberAndRebalance);
+        ConsumerMember member = new ConsumerMember(config, deadlines, recordWriter, groupId, identity, entry, this::removeMemberAndRebalance);
         members.addMember(member);
         subscriptions.retainEntry(entry);
-        context.addStateBytes(MEMBER_BYTES);
+        budget.addMemberBytes(MEMBER_BYTES);
         return member;
     }
 
@@ -351,7 +370,7 @@ public final class ConsumerGroup implements Membership {
     private void removeMemberDurably(ConsumerMember member) {
         reconciler.releasePartitions(member);
         removeMemberFromMemory(member);
-        context.writeRecord(new GroupRecord.MemberRemoved(groupId, member.getMemberId()));
+        recordWriter.accept(new GroupRecord.MemberRemoved(groupId, member.getMemberId()));
     }
 
     private void removeMemberFromMemory(ConsumerMember member) {
@@ -359,11 +378,11 @@ public final class ConsumerGroup implements Membership {
         subscriptions.releaseEntry(member.subscriptionEntry);
         member.session.cancelSession();
         member.revocation.cancel();
-        context.addStateBytes(-MEMBER_BYTES);
+        budget.addMemberBytes(-MEMBER_BYTES);
     }
 
     private void writeMember(ConsumerMember member) {
-        context.writeRecord(member.createRecord(groupId));
+        recordWriter.accept(member.createRecord(groupId));
     }
 
     private RequestException createEpochException(Errors error, ConsumerMember member, int epoch) {

@@ -1,11 +1,18 @@
 package io.tierlog.coordinator.consumer;
 
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.OwnedPartition;
 import io.tierlog.coordinator.membership.Deadline;
-import io.tierlog.coordinator.membership.GroupContext;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -39,22 +46,19 @@ final class ConsumerMember {
     /** The epoch that the member had reported when it got {@link #epoch}; it reports that again if the response was lost. */
     int acknowledgedEpoch;
 
-    /** Whether the member's report lacked all of {@link #revoking} when the revocation started, and it has sent none since. */
-    boolean revokingUnreported;
-
-    long revocationStartNanos;
+    /** The assigned partitions that no report of the member has included since it was given them. */
+    final NavigableSet<PartitionId> unconfirmed = new TreeSet<>();
 
     ConsumerMember(
-            GroupContext context,
+            GroupConfig config, Deadlines deadlines, Consumer<GroupRecord> recordWriter,
             String groupId,
             MemberIdentity identity,
             SubscriptionIndex.Entry subscriptionEntry,
             BiConsumer<ConsumerMember, String> expiryHandler) {
         this.identity = identity;
         this.subscriptionEntry = subscriptionEntry;
-        this.session = new MemberSession(
-                context, groupId, identity.memberId(), () -> expiryHandler.accept(this, "its session expired"));
-        this.revocation = context.createDeadline(() -> expiryHandler.accept(this, "it exceeded its rebalance timeout"));
+        this.session = new MemberSession(config, deadlines, recordWriter, groupId, identity.memberId(), () -> expiryHandler.accept(this, "its session expired"));
+        this.revocation = deadlines.createDeadline(() -> expiryHandler.accept(this, "it exceeded its rebalance timeout"));
     }
 
     String getMemberId() {
@@ -86,12 +90,11 @@ final class ConsumerMember {
                 acknowledgedEpoch,
                 listPartitions(assigned),
                 listPartitions(revoking),
-                revokingUnreported,
-                List.copyOf(target));
+                List.copyOf(unconfirmed), List.copyOf(target));
     }
 
     void restoreState(GroupRecord.ConsumerMemberChanged record) {
-        revokingUnreported = record.revokingUnreported();
+        unconfirmed.clear(); unconfirmed.addAll(record.unconfirmedPartitions());
         rackId = record.rackId();
         rebalanceTimeoutMs = record.rebalanceTimeoutMs();
         epoch = record.memberEpoch();

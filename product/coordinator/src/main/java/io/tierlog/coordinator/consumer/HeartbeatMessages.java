@@ -1,11 +1,19 @@
 package io.tierlog.coordinator.consumer;
 
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import io.tierlog.coordinator.log.GroupRecord;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.assignor.Assignor;
 import io.tierlog.coordinator.log.GroupRecord.Subscription;
-import io.tierlog.coordinator.membership.GroupContext;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -26,9 +34,9 @@ final class HeartbeatMessages {
     private HeartbeatMessages() {}
 
     static void validateRequest(ConsumerGroupHeartbeatRequestData request, short version) {
-        GroupContext.checkIdLength("memberId", request.memberId());
-        GroupContext.checkIdLength("instanceId", request.instanceId());
-        GroupContext.checkIdLength("rackId", request.rackId());
+        MemberIds.checkIdLength("memberId", request.memberId());
+        MemberIds.checkIdLength("instanceId", request.instanceId());
+        MemberIds.checkIdLength("rackId", request.rackId());
         boolean joining = request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH;
         boolean generatesId =
                 joining && version < ConsumerGroupHeartbeatRequest.CONSUMER_GENERATED_MEMBER_ID_REQUIRED_VERSION;

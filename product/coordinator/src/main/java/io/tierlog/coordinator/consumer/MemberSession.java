@@ -1,8 +1,15 @@
 package io.tierlog.coordinator.consumer;
 
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.membership.Deadline;
-import io.tierlog.coordinator.membership.GroupContext;
 
 /**
  * The session of a KIP-848 member. The time without a heartbeat is stored in steps, and the next coordinator continues
@@ -12,19 +19,21 @@ import io.tierlog.coordinator.membership.GroupContext;
 final class MemberSession {
     private static final int HEARTBEATS_PER_STEP = 3;
 
-    private final GroupContext context;
+    private final GroupConfig config;
+private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final String memberId;
     private final Runnable expiryHandler;
     private final Deadline stepDeadline;
     private long idleMs;
 
-    MemberSession(GroupContext context, String groupId, String memberId, Runnable expiryHandler) {
-        this.context = context;
+    MemberSession(GroupConfig config, Deadlines deadlines, Consumer<GroupRecord> recordWriter, String groupId, String memberId, Runnable expiryHandler) {
+        this.config = config;
+this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.memberId = memberId;
         this.expiryHandler = expiryHandler;
-        this.stepDeadline = context.createDeadline(this::completeStep);
+        this.stepDeadline = deadlines.createDeadline(this::completeStep);
     }
 
     void renewSession() {
@@ -71,14 +80,14 @@ final class MemberSession {
 
     private long getStepMs() {
         return Math.min(
-                HEARTBEATS_PER_STEP * context.getConfig().heartbeatInterval().toMillis(), getRemainingMs());
+                HEARTBEATS_PER_STEP * config.heartbeatInterval().toMillis(), getRemainingMs());
     }
 
     private long getRemainingMs() {
-        return Math.max(0, context.getConfig().sessionTimeout().toMillis() - idleMs);
+        return Math.max(0, config.sessionTimeout().toMillis() - idleMs);
     }
 
     private void writeIdleTime() {
-        context.writeRecord(new GroupRecord.ConsumerMemberIdle(groupId, memberId, idleMs));
+        recordWriter.accept(new GroupRecord.ConsumerMemberIdle(groupId, memberId, idleMs));
     }
 }

@@ -1,24 +1,22 @@
 package io.tierlog.coordinator.consumer;
 
 import io.tierlog.common.PartitionId;
-import java.time.Duration;
+import io.tierlog.metadata.MetadataImage;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the members of one group toward their targets, so that a partition never has two holders: a member first gives up
  * what it loses, then enters the assignment epoch, and gets each new partition once that is free. Owned by the shard.
+ *
+ * <p>A report without a partition proves its release only if an earlier report had it; otherwise the member may be about to
+ * use it, from an assignment that it has not processed yet. A revocation therefore starts after the member has confirmed the
+ * partition. The rebalance timeout limits each of the two waits.
  */
 final class Reconciler {
-    /**
-     * How long a partition stays with a member whose report lacked it when its revocation started. Either the member is about
-     * to start using it, from an assignment that it has not processed yet, and will report that; or it missed that assignment,
-     * and will report nothing.
-     */
-    private static final Duration UNREPORTED_RELEASE_DELAY = Duration.ofSeconds(3);
-
     /** The partitions that some member has as assigned or revoking. */
     private final Set<PartitionId> heldPartitions = new HashSet<>();
 
@@ -28,31 +26,48 @@ final class Reconciler {
      * @param reportedPartitions what the member says that it owns, or null if that is unchanged
      */
     boolean reconcileMember(
-            ConsumerMember member, int assignmentEpoch, @Nullable Set<PartitionId> reportedPartitions, long nowNanos) {
+            ConsumerMember member,
+            int assignmentEpoch,
+            @Nullable Set<PartitionId> reportedPartitions,
+            MetadataImage image) {
+        boolean changed = reportedPartitions != null && member.unconfirmed.removeIf(reportedPartitions::contains);
         if (member.isReconciled(assignmentEpoch)) {
-            return false;
+            return changed;
         }
-        boolean changed = false;
         if (!member.revoking.isEmpty()) {
-            if (!hasReleasedPartitions(member, reportedPartitions, nowNanos)) {
-                boolean firstReport = member.revokingUnreported && reportedPartitions != null;
-                member.revokingUnreported &= !firstReport;
-                return firstReport;
+            if (reportedPartitions == null || !Collections.disjoint(reportedPartitions, member.revoking.keySet())) {
+                return changed;
             }
             completeRevocation(member);
             changed = true;
         }
-        if (startRevocation(member)) {
-            member.revokingUnreported =
-                    reportedPartitions != null && Collections.disjoint(reportedPartitions, member.revoking.keySet());
-            member.revocationStartNanos = nowNanos;
-            return true;
+        boolean awaitsConfirmation = false;
+        for (PartitionId partitionId : listLostPartitions(member)) {
+            boolean confirmed = !member.unconfirmed.contains(partitionId);
+            if (!confirmed && image.getTopic(partitionId.topicId()) == null) {
+                freePartition(member, partitionId);
+                changed = true;
+            } else if (confirmed || !member.subscriptionEntry.topicIds.contains(partitionId.topicId())) {
+                // A client cannot resolve the id of a topic outside its subscription, so it would never confirm.
+                member.unconfirmed.remove(partitionId);
+                member.revoking.put(partitionId, member.assigned.remove(partitionId));
+            } else {
+                awaitsConfirmation = true;
+            }
         }
+        if (!member.revoking.isEmpty() || awaitsConfirmation) {
+            if (!member.revoking.isEmpty() || !member.revocation.isActive()) {
+                member.revocation.setTimeout(member.rebalanceTimeoutMs);
+            }
+            return changed || !member.revoking.isEmpty();
+        }
+        member.revocation.cancel();
         changed |= member.epoch != assignmentEpoch;
         member.epoch = assignmentEpoch;
         for (PartitionId partitionId : member.target) {
             if (heldPartitions.add(partitionId)) {
                 member.assigned.put(partitionId, assignmentEpoch);
+                member.unconfirmed.add(partitionId);
                 changed = true;
             }
         }
@@ -61,8 +76,9 @@ final class Reconciler {
 
     /** Frees everything outside the target of a member that uses no partition. */
     void trimToTarget(ConsumerMember member) {
-        startRevocation(member);
+        listLostPartitions(member).forEach(partitionId -> freePartition(member, partitionId));
         completeRevocation(member);
+        member.unconfirmed.addAll(member.assigned.keySet());
     }
 
     /** Gives the assignment of a departed static member to its successor. */
@@ -78,8 +94,7 @@ final class Reconciler {
     }
 
     /** Registers the partitions of a loaded member. */
-    void resumeMember(ConsumerMember member, long nowNanos) {
-        member.revocationStartNanos = nowNanos;
+    void resumeMember(ConsumerMember member) {
         heldPartitions.addAll(member.assigned.keySet());
         heldPartitions.addAll(member.revoking.keySet());
         if (!member.revoking.isEmpty()) {
@@ -87,32 +102,21 @@ final class Reconciler {
         }
     }
 
-    private static boolean startRevocation(ConsumerMember member) {
-        member.assigned.forEach((partitionId, assignedEpoch) -> {
-            if (!member.target.contains(partitionId)) {
-                member.revoking.put(partitionId, assignedEpoch);
-            }
-        });
-        if (member.revoking.isEmpty()) {
-            return false;
-        }
-        member.revoking.keySet().forEach(member.assigned::remove);
-        member.revocation.setTimeout(member.rebalanceTimeoutMs);
-        return true;
+    private static List<PartitionId> listLostPartitions(ConsumerMember member) {
+        return member.assigned.keySet().stream()
+                .filter(partitionId -> !member.target.contains(partitionId))
+                .toList();
     }
 
-    private static boolean hasReleasedPartitions(
-            ConsumerMember member, @Nullable Set<PartitionId> reportedPartitions, long nowNanos) {
-        return reportedPartitions == null
-                ? member.revokingUnreported
-                        && nowNanos - member.revocationStartNanos >= UNREPORTED_RELEASE_DELAY.toNanos()
-                : Collections.disjoint(reportedPartitions, member.revoking.keySet());
+    private void freePartition(ConsumerMember member, PartitionId partitionId) {
+        member.assigned.remove(partitionId);
+        member.unconfirmed.remove(partitionId);
+        heldPartitions.remove(partitionId);
     }
 
     private void completeRevocation(ConsumerMember member) {
         member.revoking.keySet().forEach(heldPartitions::remove);
         member.revoking.clear();
         member.revocation.cancel();
-        member.revokingUnreported = false;
     }
 }

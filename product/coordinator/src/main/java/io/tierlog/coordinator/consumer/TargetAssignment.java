@@ -1,9 +1,17 @@
 package io.tierlog.coordinator.consumer;
 
+import java.util.Set;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.assignor.Assignor;
 import io.tierlog.coordinator.log.GroupRecord;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.MemberIndex;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import java.util.List;
@@ -20,7 +28,11 @@ import java.util.UUID;
 final class TargetAssignment {
     private static final int PARTITION_BYTES = 192;
 
-    private final GroupContext context;
+    private final GroupConfig config;
+private final StateBudget budget;
+private final Clock clock;
+private final Supplier<MetadataImage> imageSupplier;
+private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final MemberIndex<ConsumerMember> members;
     private final SubscriptionIndex subscriptions;
@@ -32,17 +44,21 @@ final class TargetAssignment {
     private long changeTimeMs;
 
     TargetAssignment(
-            GroupContext context,
+            GroupConfig config, StateBudget budget, Clock clock, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter,
             String groupId,
             MemberIndex<ConsumerMember> members,
             SubscriptionIndex subscriptions,
             Reconciler reconciler) {
-        this.context = context;
+        this.config = config;
+this.budget = budget;
+this.clock = clock;
+this.imageSupplier = imageSupplier;
+this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.members = members;
         this.subscriptions = subscriptions;
         this.reconciler = reconciler;
-        this.nextAssignmentNanos = context.getMonotonicNanos();
+        this.nextAssignmentNanos = clock.getMonotonicNanos();
     }
 
     int getGroupEpoch() {
@@ -59,7 +75,8 @@ final class TargetAssignment {
 
     @SuppressWarnings("ReferenceEquality") // Most heartbeats find the same map, and need not compare its entries.
     void updateTargets(RequestOrigin origin) {
-        SortedMap<UUID, Integer> currentCounts = subscriptions.resolvePartitionCounts(origin.topicFilter());
+        SortedMap<UUID, Integer> currentCounts = subscriptions.resolvePartitionCounts(imageSupplier.get(), origin.topicFilter());
+        if (currentCounts == null) { return; }
         if (currentCounts != partitionCounts) {
             boolean topicsChanged = !currentCounts.equals(partitionCounts);
             setPartitionCounts(currentCounts);
@@ -69,21 +86,24 @@ final class TargetAssignment {
         }
         // When many members join at once, one run of the assignor serves all that arrived within the interval.
         if (groupEpoch > assignmentEpoch
-                && (members.getCount() == 1 || context.getMonotonicNanos() - nextAssignmentNanos >= 0)) {
+                && (members.getCount() == 1 || clock.getMonotonicNanos() - nextAssignmentNanos >= 0)) {
             computeTargets();
-            nextAssignmentNanos = context.getMonotonicNanos()
-                    + context.getConfig().assignmentInterval().toNanos();
+            nextAssignmentNanos = clock.getMonotonicNanos()
+                    + config.assignmentInterval().toNanos();
         }
     }
 
+    /** Returns the topics of the latest targets. */
+    Set<UUID> getTopicIds() { return partitionCounts.keySet(); }
+
     void raiseGroupEpoch() {
         groupEpoch++;
-        changeTimeMs = context.getImage().clusterTimeMs();
+        changeTimeMs = imageSupplier.get().clusterTimeMs();
         writeGroup();
     }
 
     void writeGroup() {
-        context.writeRecord(new GroupRecord.ConsumerGroupChanged(
+        recordWriter.accept(new GroupRecord.ConsumerGroupChanged(
                 groupId, changeTimeMs, groupEpoch, assignmentEpoch, partitionCounts));
     }
 
@@ -117,13 +137,13 @@ final class TargetAssignment {
                 if (member.hasDeparted()) {
                     reconciler.trimToTarget(member);
                 }
-                context.writeRecord(member.createRecord(groupId));
+                recordWriter.accept(member.createRecord(groupId));
             }
         }
     }
 
     private void setPartitionCounts(SortedMap<UUID, Integer> counts) {
-        context.addStateBytes(PARTITION_BYTES * (sumCounts(counts) - sumCounts(partitionCounts)));
+        budget.addMemberBytes(PARTITION_BYTES * (sumCounts(counts) - sumCounts(partitionCounts)));
         partitionCounts = counts;
     }
 

@@ -9,10 +9,14 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 
-/** A regular-expression subscription. RE2/J matches in linear time, and each topic name is matched only once. */
+/** A regular-expression subscription, which RE2/J matches in linear time. Thread-safe. */
 final class TopicPattern {
     private static final int MAX_LENGTH = 2048;
-    private static final int INSTRUCTION_BYTES = 64;
+    private static final int INSTRUCTION_BYTES = 256;
+
+    /** The matcher recurses once for each instruction that consumes no character, and its time grows with their number. */
+    private static final int MAX_INSTRUCTION_COUNT = 2500;
+
 
     /** RE2/J expands counted repetitions without a limit, so that nested ones could exhaust the heap. */
     private static final long MAX_EXPANDED_LENGTH = 100_000;
@@ -21,8 +25,7 @@ final class TopicPattern {
     private static final Pattern REPETITION = Pattern.compile("(\\)|\\\\E)?\\{0*(\\d{1,9})(?:,0*(\\d{0,9}))?\\}");
 
     private final Pattern pattern;
-    private Set<String> evaluatedNames = Set.of();
-    private Set<String> matchingNames = Set.of();
+    
 
     TopicPattern(String regex) {
         if (regex.length() > MAX_LENGTH || estimateExpandedLength(regex) > MAX_EXPANDED_LENGTH) {
@@ -35,24 +38,21 @@ final class TopicPattern {
             pattern = Pattern.compile(regex);
         } catch (PatternSyntaxException e) {
             throw new RequestException(
-                    Errors.INVALID_REGULAR_EXPRESSION, "regex=%s is invalid: %s".formatted(regex, e.getDescription()));
+                    Errors.INVALID_REGULAR_EXPRESSION, "regex=%s is invalid: %s".formatted(regex, e.getDescription())); }
+        if (getInstructionCount() > MAX_INSTRUCTION_COUNT) {
+            throw new RequestException(Errors.INVALID_REGULAR_EXPRESSION,
+                    "The regular expression compiles to instructionCount=%d, above the limit of %d; use fewer counted repetitions"
+                            .formatted(getInstructionCount(), MAX_INSTRUCTION_COUNT));
         }
     }
 
-    /** Returns an upper bound of the heap that the compiled expression takes. */
-    long estimateBytes() {
-        return (long) (estimateExpandedLength(pattern.pattern()) * INSTRUCTION_BYTES);
-    }
+    int getInstructionCount() { return pattern.programSize(); }
 
-    /** Returns those of the immutable {@code topicNames} that match as a whole, except the offsets topic. */
-    Set<String> findMatches(Set<String> topicNames) {
-        matchingNames = topicNames.stream()
-                .filter(name -> evaluatedNames.contains(name) ? matchingNames.contains(name) : pattern.matches(name))
-                .filter(name -> !name.equals(Topic.OFFSETS_TOPIC_NAME))
-                .collect(Collectors.toCollection(LinkedHashSet::new));
-        evaluatedNames = topicNames;
-        return matchingNames;
-    }
+    /** Returns an upper bound of the heap that the compiled expression and its matcher take. */
+    long estimateBytes() { return (long) getInstructionCount() * INSTRUCTION_BYTES; }
+
+    /** Returns whether {@code topicName} matches as a whole. */
+    boolean matchesName(String topicName) { return pattern.matches(topicName); }
 
     /** Returns an upper bound, which assumes that all repeated groups are nested. */
     private static double estimateExpandedLength(String regex) {

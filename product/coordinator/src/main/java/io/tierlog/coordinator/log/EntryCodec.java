@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.log;
 
+import io.tierlog.metadata.codec.StoredNames;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * flags byte followed by the fragment.
  */
 final class EntryCodec {
-    private static final BlobFormat FORMAT = new BlobFormat("Consumer group entry", 0x544C4752, 1);
+    private static final BlobFormat FORMAT = new BlobFormat("Consumer group entry", 0x544C4752, 2);
     private static final ObjectMapper MAPPER = createMapper();
     private static final int FIRST_FRAGMENT = 1;
     private static final int LAST_FRAGMENT = 2;
@@ -56,11 +57,9 @@ final class EntryCodec {
 
     private static ObjectMapper createMapper() {
         SmileMapper.Builder builder = SmileMapper.builder()
-                .enable(
-                        DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
-                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+                .annotationIntrospector(new StoredNames()).enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
         for (Class<?> subtype : GroupRecord.class.getPermittedSubclasses()) {
-            builder.registerSubtypes(new NamedType(subtype, subtype.getSimpleName()));
+            builder.registerSubtypes(new NamedType(subtype, StoredNames.getTypeName(subtype)));
         }
         return builder.build();
     }

@@ -1,5 +1,7 @@
 package io.tierlog.coordinator.log;
 
+import io.tierlog.common.format.AddedField;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.PartitionId;
 import java.util.List;
@@ -69,7 +71,9 @@ public sealed interface GroupRecord {
     /** How long coordinators have run without a heartbeat of a KIP-848 member. */
     record ConsumerMemberIdle(String groupId, String memberId, long idleMs) implements GroupRecord {}
 
-    record ConsumerMemberChanged(
+    /** Version 1 has the field {@code revokingUnreported} instead of {@code unconfirmedPartitions}. */
+@JsonIgnoreProperties("revokingUnreported")
+record ConsumerMemberChanged(
             String groupId,
             MemberIdentity identity,
             @Nullable String rackId,
@@ -79,7 +83,7 @@ public sealed interface GroupRecord {
             int acknowledgedEpoch,
             List<OwnedPartition> assignedPartitions,
             List<OwnedPartition> revokingPartitions,
-            boolean revokingUnreported,
+            @AddedField List<PartitionId> unconfirmedPartitions,
             List<PartitionId> targetPartitions)
             implements GroupRecord {}
 }

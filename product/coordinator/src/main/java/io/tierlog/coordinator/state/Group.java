@@ -1,10 +1,17 @@
 package io.tierlog.coordinator.state;
 
+import java.util.UUID;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
 import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.Membership;
 import java.util.Collection;
 import java.util.List;
@@ -15,24 +22,24 @@ import org.jspecify.annotations.Nullable;
 
 /** One group: its committed offsets, and its members under whichever protocol they use. Owned by the shard. */
 final class Group {
-    static final int OVERHEAD_BYTES = 2048;
-    private static final int OFFSET_BYTES = 128;
+    private static final int OVERHEAD_BYTES = 1024;
 
-    private final GroupContext context;
     private final String groupId;
-    private final NavigableMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
+    private final StateBudget budget;
+    private final OffsetTable offsets = new OffsetTable();
     private Membership membership;
     private long commitTimeMs;
 
-    Group(GroupContext context, String groupId, Membership membership) {
-        this.context = context;
+    Group(String groupId, StateBudget budget, Membership membership) {
         this.groupId = groupId;
+        this.budget = budget;
         this.membership = membership;
-        context.addStateBytes(OVERHEAD_BYTES);
+        budget.addOffsetBytes(estimateEmptyBytes(groupId));
     }
 
-    static long estimateBytes(@Nullable CommittedOffset offset) {
-        return offset == null ? 0 : OFFSET_BYTES + (long) offset.metadata().length();
+    /** Returns the heap of a group without members and offsets. */
+    static long estimateEmptyBytes(String groupId) {
+        return OVERHEAD_BYTES + 2L * groupId.length();
     }
 
     Membership getMembership() {
@@ -44,43 +51,44 @@ final class Group {
         membership = newMembership;
     }
 
-    @Nullable
-    CommittedOffset findOffset(PartitionId partitionId) {
-        return offsets.get(partitionId);
-    }
-
-    Set<PartitionId> getPartitionIds() {
-        return offsets.keySet();
-    }
+    /** Returns the offsets for reading; changes go through this class, which accounts for their size. */
+    OffsetTable getOffsets() { return offsets; }
 
     void applyCommit(GroupRecord.OffsetsCommitted record) {
         commitTimeMs = Math.max(commitTimeMs, record.clusterTimeMs());
-        for (CommittedOffset offset : record.offsets()) {
-            context.addStateBytes(estimateBytes(offset) - estimateBytes(offsets.put(offset.partitionId(), offset)));
-        }
+        changeOffsets(() -> record.offsets().forEach(offsets::putOffset));
     }
 
     void removeOffsets(Collection<PartitionId> partitionIds) {
-        partitionIds.forEach(partitionId -> context.addStateBytes(-estimateBytes(offsets.remove(partitionId))));
+        changeOffsets(() -> partitionIds.forEach(offsets::removeOffset));
     }
 
-    boolean isExpired() {
-        GroupConfig config = context.getConfig();
-        long idleMs = context.getImage().clusterTimeMs() - Math.max(commitTimeMs, membership.getChangeTimeMs());
+    void removeTopics(Set<UUID> topicIds) {
+        changeOffsets(() -> offsets.removeTopics(topicIds::contains));
+    }
+
+    boolean isExpired(GroupConfig config, long clusterTimeMs) {
+        long idleMs = clusterTimeMs - Math.max(commitTimeMs, membership.getChangeTimeMs());
         return membership.getMemberCount() == 0
                 && idleMs >= (offsets.isEmpty() ? config.emptyGroupRetention() : config.offsetRetention()).toMillis();
     }
 
     /** Writes the complete state, and returns the number of offsets and members. */
-    int writeState() {
+    int writeState(Consumer<GroupRecord> recordWriter) {
         membership.writeState();
-        context.writeRecord(new GroupRecord.OffsetsCommitted(groupId, commitTimeMs, List.copyOf(offsets.values())));
-        return offsets.size() + membership.getMemberCount();
+        List<CommittedOffset> committedOffsets = offsets.listOffsets();
+        recordWriter.accept(new GroupRecord.OffsetsCommitted(groupId, commitTimeMs, committedOffsets));
+        return committedOffsets.size() + membership.getMemberCount();
     }
 
     void close() {
         membership.close();
-        removeOffsets(List.copyOf(offsets.keySet()));
-        context.addStateBytes(-OVERHEAD_BYTES);
+        budget.addOffsetBytes(-estimateEmptyBytes(groupId) - offsets.getSizeBytes());
+    }
+
+    private void changeOffsets(Runnable change) {
+        long previousBytes = offsets.getSizeBytes();
+        change.run();
+        budget.addOffsetBytes(offsets.getSizeBytes() - previousBytes);
     }
 }

@@ -1,11 +1,21 @@
 package io.tierlog.coordinator.state;
 
+import java.util.function.Function;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.stream.Collectors;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.classic.ClassicGroup;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
 import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.log.GroupRecord;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.metadata.MetadataImage;
 import java.util.List;
@@ -26,19 +36,29 @@ import org.slf4j.LoggerFactory;
 public final class GroupTable implements GroupCheckpointer.Source {
     private static final Logger LOG = LoggerFactory.getLogger(GroupTable.class);
 
-    private final GroupContext context;
+    private final GroupConfig config;
+ private final StateBudget budget;
+ private final Supplier<MetadataImage> imageSupplier;
+ private final Consumer<GroupRecord> recordWriter;
+ private final Function<String, ClassicGroup> classicGroupFactory;
+ private final Function<String, ConsumerGroup> consumerGroupFactory;
+
+ /** Includes every topic for which a group has an offset. */
+ private final Set<UUID> committedTopicIds = new HashSet<>();
+
     private final SortedMap<String, Group> groups = new TreeMap<>();
     private @Nullable Map<String, UUID> knownTopicIds;
 
-    public GroupTable(GroupContext context) {
-        this.context = context;
-    }
+    public GroupTable(GroupConfig config, StateBudget budget, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter,
+ Function<String, ClassicGroup> classicGroupFactory, Function<String, ConsumerGroup> consumerGroupFactory) {
+ this.config = config; this.budget = budget; this.imageSupplier = imageSupplier; this.recordWriter = recordWriter;
+ this.classicGroupFactory = classicGroupFactory; this.consumerGroupFactory = consumerGroupFactory; }
 
     /** Applies a record during a load. The log may start with changes to a group whose complete state follows later. */
     public void replayRecord(GroupRecord record) {
         String groupId = record.groupId();
         switch (record) {
-            case GroupRecord.OffsetsCommitted commit -> obtainGroup(groupId).applyCommit(commit);
+            case GroupRecord.OffsetsCommitted commit -> applyCommit(commit);
             case GroupRecord.OffsetsDeleted deletion -> obtainGroup(groupId).removeOffsets(deletion.partitionIds());
             case GroupRecord.GroupDeleted _ -> discardGroup(groupId);
             case GroupRecord.MemberRemoved removal ->
@@ -64,22 +84,19 @@ public final class GroupTable implements GroupCheckpointer.Source {
     /** Needs no record: a topic id is never reused, and the next load removes the same offsets. */
     @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
     public void removeOffsetsOfDeletedTopics() {
-        MetadataImage image = context.getImage();
-        Map<String, UUID> previous = knownTopicIds;
-        knownTopicIds = image.topicIdsByName();
-        if (previous == null
-                || (previous != knownTopicIds && !previous.values().stream().allMatch(image.topics()::containsKey))) {
-            for (Group group : groups.values()) {
-                group.removeOffsets(group.getPartitionIds().stream()
-                        .filter(partitionId -> image.getTopic(partitionId.topicId()) == null)
-                        .toList());
-            }
-        }
+        MetadataImage image = imageSupplier.get();
+        if (knownTopicIds == image.topicIdsByName()) { return; }
+ knownTopicIds = image.topicIdsByName();
+ Set<UUID> deletedTopicIds = committedTopicIds.stream().filter(topicId -> image.getTopic(topicId) == null).collect(Collectors.toSet());
+ if (!deletedTopicIds.isEmpty()) {
+ committedTopicIds.removeAll(deletedTopicIds);
+ groups.values().forEach(group -> group.removeTopics(deletedTopicIds));
+ }
     }
 
     public void deleteExpiredGroups() {
         for (String groupId : groups.entrySet().stream()
-                .filter(entry -> entry.getValue().isExpired())
+                .filter(entry -> entry.getValue().isExpired(config, imageSupplier.get().clusterTimeMs()))
                 .map(Map.Entry::getKey)
                 .toList()) {
             LOG.info("Deleting groupId={}, because it has had no member and no commit for its retention time", groupId);
@@ -95,12 +112,24 @@ public final class GroupTable implements GroupCheckpointer.Source {
     @Override
     public int writeGroup(String groupId) {
         Group group = groups.get(groupId);
-        return group == null ? 0 : group.writeState();
+        return group == null ? 0 : group.writeState(recordWriter);
     }
 
-    GroupContext getContext() {
-        return context;
-    }
+    void applyCommit(GroupRecord.OffsetsCommitted record) {
+ obtainGroup(record.groupId()).applyCommit(record);
+ record.offsets().forEach(offset -> committedTopicIds.add(offset.partitionId().topicId()));
+ }
+
+ /** Returns a membership that is not part of this table yet. */
+ ClassicGroup createClassicGroup(String groupId) { return classicGroupFactory.apply(groupId); }
+
+ ConsumerGroup createConsumerGroup(String groupId) { return consumerGroupFactory.apply(groupId); }
+
+ /** Throws unless the group exists or the budget allows another one. */
+ void checkGroupCapacity(String groupId) {
+ if (!groups.containsKey(groupId)) {
+ budget.checkCapacity(groupId, StateBudget.Growth.FURTHER_OFFSETS, Group.estimateEmptyBytes(groupId), Errors.GROUP_MAX_SIZE_REACHED);
+ } }
 
     @Nullable
     Group findGroup(String groupId) {
@@ -123,12 +152,12 @@ public final class GroupTable implements GroupCheckpointer.Source {
 
     /** Returns the group, or a new one without members. */
     Group obtainGroup(String groupId) {
-        return groups.computeIfAbsent(groupId, _ -> new Group(context, groupId, new ClassicGroup(context, groupId)));
+        return groups.computeIfAbsent(groupId, _ -> new Group(groupId, budget, createClassicGroup(groupId)));
     }
 
     void deleteGroup(String groupId) {
         discardGroup(groupId);
-        context.writeRecord(new GroupRecord.GroupDeleted(groupId));
+        recordWriter.accept(new GroupRecord.GroupDeleted(groupId));
     }
 
     private void discardGroup(String groupId) {
@@ -139,18 +168,18 @@ public final class GroupTable implements GroupCheckpointer.Source {
     }
 
     private ClassicGroup obtainClassicGroup(String groupId) {
-        return obtainMembership(groupId, ClassicGroup.class, ClassicGroup::new);
+        return obtainMembership(groupId, ClassicGroup.class, classicGroupFactory);
     }
 
     private ConsumerGroup obtainConsumerGroup(String groupId) {
-        return obtainMembership(groupId, ConsumerGroup.class, ConsumerGroup::new);
+        return obtainMembership(groupId, ConsumerGroup.class, consumerGroupFactory);
     }
 
     private <M extends Membership> M obtainMembership(
-            String groupId, Class<M> type, BiFunction<GroupContext, String, M> factory) {
+            String groupId, Class<M> type, Function<String, M> factory) {
         Group group = obtainGroup(groupId);
         if (!type.isInstance(group.getMembership())) {
-            group.replaceMembership(factory.apply(context, groupId));
+            group.replaceMembership(factory.apply(groupId));
         }
         return type.cast(group.getMembership());
     }

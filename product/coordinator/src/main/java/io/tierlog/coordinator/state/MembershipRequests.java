@@ -1,9 +1,17 @@
 package io.tierlog.coordinator.state;
 
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import io.tierlog.coordinator.log.GroupRecord;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.classic.ClassicGroup;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import java.util.Locale;
@@ -35,7 +43,7 @@ public final class MembershipRequests {
                 table,
                 request.groupId(),
                 Errors.INCONSISTENT_GROUP_PROTOCOL,
-                ClassicGroup::new,
+                table::createClassicGroup,
                 group -> group.joinGroup(origin, request));
     }
 
@@ -73,7 +81,7 @@ public final class MembershipRequests {
                 table,
                 request.groupId(),
                 Errors.GROUP_ID_NOT_FOUND,
-                ConsumerGroup::new,
+                table::createConsumerGroup,
                 group -> group.handleHeartbeat(origin, request));
     }
 
@@ -82,7 +90,7 @@ public final class MembershipRequests {
             GroupTable table,
             String groupId,
             Errors conflictError,
-            BiFunction<GroupContext, String, M> factory,
+            Function<String, M> factory,
             Function<M, R> firstRequest) {
         if (groupId.isEmpty()) {
             throw new RequestException(Errors.INVALID_GROUP_ID, "groupId is empty");
@@ -97,7 +105,7 @@ public final class MembershipRequests {
                                     previous.getMemberCount(),
                                     previous.getType().toString().toLowerCase(Locale.ROOT)));
         }
-        M membership = factory.apply(table.getContext(), groupId);
+        table.checkGroupCapacity(groupId); M membership = factory.apply(groupId);
         R response = firstRequest.apply(membership);
         table.obtainGroup(groupId).replaceMembership(membership);
         membership.writeState();

@@ -1,12 +1,18 @@
 package io.tierlog.coordinator.state;
 
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.membership.MemberIds;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
-import io.tierlog.coordinator.membership.GroupContext;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.ArrayList;
@@ -32,14 +38,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits, reads and deletes offsets. They are kept by topic id, so a re-created topic inherits none. */
 public final class OffsetRequests {
-    private OffsetRequests() {}
+    private final GroupTable table;
+ private final GroupConfig config; private final StateBudget budget;
+ private final Supplier<MetadataImage> imageSupplier; private final Consumer<GroupRecord> recordWriter;
 
-    public static OffsetCommitResponseData commitOffsets(GroupTable table, OffsetCommitRequestData request) {
-        GroupContext context = table.getContext();
+ public OffsetRequests(GroupTable table, GroupConfig config, StateBudget budget, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter) {
+ this.table = table; this.config = config; this.budget = budget; this.imageSupplier = imageSupplier; this.recordWriter = recordWriter; }
+
+    public OffsetCommitResponseData commitOffsets( OffsetCommitRequestData request) {
+        
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<CommittedOffset> offsets = new ArrayList<>();
         for (var requestTopic : request.topics()) {
-            Topic topic = findTopic(context.getImage(), requestTopic.topicId(), requestTopic.name());
+            Topic topic = findTopic(imageSupplier.get(), requestTopic.topicId(), requestTopic.name());
             var responseTopic = new OffsetCommitResponseTopic()
                     .setTopicId(requestTopic.topicId())
                     .setName(requestTopic.name());
@@ -54,7 +65,7 @@ public final class OffsetRequests {
                     error = topic == null && usesTopicId(requestTopic.topicId())
                             ? Errors.UNKNOWN_TOPIC_ID
                             : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-                } else if (metadata.length() > context.getConfig().maxOffsetMetadataLength()) {
+                } else if (metadata.length() > config.maxOffsetMetadataLength()) {
                     error = Errors.OFFSET_METADATA_TOO_LARGE;
                 } else {
                     offsets.add(new CommittedOffset(
@@ -71,17 +82,17 @@ public final class OffsetRequests {
             }
         }
         if (!offsets.isEmpty()) {
-            validateCommit(table, request, offsets);
+            validateCommit(request, offsets);
             var record = new GroupRecord.OffsetsCommitted(
-                    request.groupId(), context.getImage().clusterTimeMs(), offsets);
-            table.obtainGroup(request.groupId()).applyCommit(record);
-            context.writeRecord(record);
+                    request.groupId(), imageSupplier.get().clusterTimeMs(), offsets);
+            table.applyCommit(record);
+            recordWriter.accept(record);
         }
         return response;
     }
 
-    public static OffsetFetchResponseGroup fetchOffsets(GroupTable table, OffsetFetchRequestGroup request) {
-        MetadataImage image = table.getContext().getImage();
+    public OffsetFetchResponseGroup fetchOffsets( OffsetFetchRequestGroup request) {
+        MetadataImage image = imageSupplier.get();
         Group group = table.findGroup(request.groupId());
         if (request.memberId() != null
                 && request.memberEpoch() >= 0
@@ -99,7 +110,7 @@ public final class OffsetRequests {
             for (int index : requestTopic.partitionIndexes()) {
                 CommittedOffset offset = group == null || topic == null
                         ? null
-                        : group.findOffset(new PartitionId(topic.topicId(), index));
+                        : group.getOffsets().findOffset(new PartitionId(topic.topicId(), index));
                 var partition = new OffsetFetchResponsePartitions()
                         .setPartitionIndex(index)
                         .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET);
@@ -117,7 +128,7 @@ public final class OffsetRequests {
         return response;
     }
 
-    public static OffsetDeleteResponseData deleteOffsets(GroupTable table, OffsetDeleteRequestData request) {
+    public OffsetDeleteResponseData deleteOffsets( OffsetDeleteRequestData request) {
         Group group = table.requireGroup(request.groupId());
         Set<String> subscribedTopics = group.getMembership()
                 .findSubscribedTopics()
@@ -127,7 +138,7 @@ public final class OffsetRequests {
         OffsetDeleteResponseData response = new OffsetDeleteResponseData();
         List<PartitionId> partitionIds = new ArrayList<>();
         for (var requestTopic : request.topics()) {
-            Topic topic = table.getContext().getImage().getTopic(requestTopic.name());
+            Topic topic = imageSupplier.get().getTopic(requestTopic.name());
             var responseTopic = new OffsetDeleteResponseTopic().setName(requestTopic.name());
             response.topics().add(responseTopic);
             for (var partition : requestTopic.partitions()) {
@@ -147,7 +158,7 @@ public final class OffsetRequests {
             }
         }
         group.removeOffsets(partitionIds);
-        table.getContext().writeRecord(new GroupRecord.OffsetsDeleted(request.groupId(), partitionIds));
+        recordWriter.accept(new GroupRecord.OffsetsDeleted(request.groupId(), partitionIds));
         return response;
     }
 
@@ -156,8 +167,7 @@ public final class OffsetRequests {
         return usesTopicId(topicId) ? image.getTopic(TopicIds.convertFromKafkaId(topicId)) : image.getTopic(name);
     }
 
-    private static void validateCommit(
-            GroupTable table, OffsetCommitRequestData request, List<CommittedOffset> offsets) {
+    private void validateCommit( OffsetCommitRequestData request, List<CommittedOffset> offsets) {
         Group group = table.findGroup(request.groupId());
         // Administrators and consumers without a subscription commit without a generation, and only while there is no
         // member.
@@ -171,17 +181,14 @@ public final class OffsetRequests {
             throw new RequestException(
                     Errors.UNKNOWN_MEMBER_ID, "groupId=%s does not exist".formatted(request.groupId()));
         }
-        long growthBytes = group == null ? Group.OVERHEAD_BYTES : 0;
-        for (CommittedOffset offset : offsets) {
-            growthBytes += Group.estimateBytes(offset)
-                    - Group.estimateBytes(group == null ? null : group.findOffset(offset.partitionId()));
-        }
-        table.getContext().checkCapacity(request.groupId(), growthBytes, Errors.INVALID_COMMIT_OFFSET_SIZE);
+        OffsetTable current = group == null ? new OffsetTable() : group.getOffsets();
+ budget.checkCapacity(request.groupId(), current.isEmpty() ? StateBudget.Growth.FIRST_OFFSETS : StateBudget.Growth.FURTHER_OFFSETS,
+ current.estimateGrowthBytes(offsets) + (group == null ? Group.estimateEmptyBytes(request.groupId()) : 0), Errors.INVALID_COMMIT_OFFSET_SIZE);
     }
 
     private static List<OffsetFetchRequestTopics> listCommittedTopics(@Nullable Group group, MetadataImage image) {
         List<OffsetFetchRequestTopics> topics = new ArrayList<>();
-        TopicIds.groupByTopic(group == null ? List.of() : group.getPartitionIds())
+        TopicIds.groupByTopic(group == null ? List.of() : group.getOffsets().listOffsets().stream().map(CommittedOffset::partitionId).toList())
                 .forEach((topicId, indexes) -> {
                     Topic topic = image.getTopic(topicId);
                     if (topic != null) {

@@ -42,8 +42,7 @@ class EntryCodecFuzzTest {
                     2,
                     1,
                     List.of(new GroupRecord.OwnedPartition(PARTITION, 1)),
-                    List.of(),
-                    false,
+                    List.of(), List.of(PARTITION),
                     List.of(PARTITION)));
 
     @Test

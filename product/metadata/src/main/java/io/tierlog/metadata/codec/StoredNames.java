@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredNames extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
 
-    StoredNames() {}
+    
 
     public static String getTypeName(Class<?> type) {
         JsonTypeName name = type.getAnnotation(JsonTypeName.class);
