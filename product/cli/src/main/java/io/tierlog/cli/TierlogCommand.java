@@ -21,6 +21,8 @@ import io.tierlog.cli.recovery.RestoreCommand;
 import io.tierlog.cli.recovery.VerifyCommand;
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.FailureMessages;
+import io.tierlog.common.config.TypedInput;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -87,11 +89,20 @@ public final class TierlogCommand {
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .findFirst()
                 .ifPresentOrElse(root::addSubcommand, () -> SUBCOMMANDS.forEach(root::addSubcommand));
-        return root.setExpandAtFiles(false)
+        return root.registerConverter(Path.class, TierlogCommand::convertPath)
+                .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(USAGE_WIDTH)
                 .setParameterExceptionHandler((failure, _) -> reportWrongUsage(failure))
                 .setExecutionExceptionHandler(TierlogCommand::reportFailure);
+    }
+
+    private static Path convertPath(String text) {
+        try {
+            return TypedInput.parsePath(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException("'" + text + "': " + e.getMessage());
+        }
     }
 
     private static int reportWrongUsage(ParameterException failure) {

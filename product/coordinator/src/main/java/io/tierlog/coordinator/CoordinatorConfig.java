@@ -12,13 +12,19 @@ import java.time.Duration;
  * @param maxBrokerStateBytes limits the estimated heap of the groups of all partitions that the broker leads
  */
 public record CoordinatorConfig(
-        GroupConfig groups, GroupCheckpointer.Policy checkpoints, int maxFragmentBytes, int maxPendingRequestCount, long maxBrokerStateBytes) {
-    
+        GroupConfig groups,
+        GroupCheckpointer.Policy checkpoints,
+        int maxFragmentBytes,
+        int maxPendingRequestCount,
+        long maxBrokerStateBytes) {
 
-public static CoordinatorConfig createDefault(Duration offsetRetention, long maxBrokerStateBytes) { return new CoordinatorConfig(GroupConfig.createDefault(offsetRetention),
+    public static CoordinatorConfig createDefault(Duration offsetRetention, long maxBrokerStateBytes) {
+        return new CoordinatorConfig(
+                GroupConfig.createDefault(offsetRetention),
                 new GroupCheckpointer.Policy(4 << 20, Duration.ofHours(1), 2_000),
                 512 << 10,
-                100_000, maxBrokerStateBytes);
+                100_000,
+                maxBrokerStateBytes);
     }
 
     /** Returns settings with which a short simulation has fragmented entries and checkpoints of several entries. */
@@ -27,6 +33,7 @@ public static CoordinatorConfig createDefault(Duration offsetRetention, long max
                 GroupConfig.createDefault(),
                 new GroupCheckpointer.Policy(4 << 10, Duration.ofMinutes(1), 4),
                 256,
-                1_000, 192 << 20);
+                1_000,
+                192 << 20);
     }
 }

@@ -18,19 +18,36 @@ public final class CoordinatorMetrics {
 
     CoordinatorMetrics(Metrics metrics) {
         requestCount = metrics.createCounter("group_requests_total", "Requests that a group coordinator has executed");
-        failureCount = metrics.createCounter("group_coordinator_failures_total", "Times that a coordinator discarded its state to load it again");
-        capacityRefusalCount = metrics.createCounter("group_capacity_refusals_total", "Requests that a full group coordinator has refused");
-        metrics.registerGauge(USAGE_RATIO, "The used part of the memory for consumer groups; new groups are refused from 1 on",
-                () -> budgets.stream().mapToDouble(StateBudget::getUsageRatio).max().orElse(0));
+        failureCount = metrics.createCounter(
+                "group_coordinator_failures_total", "Times that a coordinator discarded its state to load it again");
+        capacityRefusalCount = metrics.createCounter(
+                "group_capacity_refusals_total", "Requests that a full group coordinator has refused");
+        metrics.registerGauge(
+                USAGE_RATIO,
+                "The used part of the memory for consumer groups; new groups are refused from 1 on",
+                () -> budgets.stream()
+                        .mapToDouble(StateBudget::getUsageRatio)
+                        .max()
+                        .orElse(0));
     }
 
-    void recordRequest() { requestCount.increment(); }
+    void recordRequest() {
+        requestCount.increment();
+    }
 
-    void recordFailure() { failureCount.increment(); }
+    void recordFailure() {
+        failureCount.increment();
+    }
 
-    void recordCapacityRefusal() { capacityRefusalCount.increment(); }
+    void recordCapacityRefusal() {
+        capacityRefusalCount.increment();
+    }
 
-    void addBudget(StateBudget budget) { budgets.add(budget); }
+    void addBudget(StateBudget budget) {
+        budgets.add(budget);
+    }
 
-    void removeBudget(StateBudget budget) { budgets.remove(budget); }
+    void removeBudget(StateBudget budget) {
+        budgets.remove(budget);
+    }
 }

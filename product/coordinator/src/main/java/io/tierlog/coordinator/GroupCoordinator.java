@@ -1,15 +1,14 @@
 package io.tierlog.coordinator;
 
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.common.io.Worker;
-import io.tierlog.common.io.Threads;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.membership.RequestOrigin;
+import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.state.AdminRequests;
 import io.tierlog.coordinator.state.MembershipRequests;
-import io.tierlog.coordinator.state.OffsetRequests;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
@@ -63,14 +62,29 @@ public final class GroupCoordinator {
             List<? extends CoordinatorHost> shards) {
         GroupCoordinator coordinator = new GroupCoordinator(brokerId);
         CoordinatorMetrics metrics = new CoordinatorMetrics(environment.metrics());
- StateBudget budget = new StateBudget(config.maxBrokerStateBytes(), metrics::recordCapacityRefusal);
- metrics.addBudget(budget);
- Worker patternWorker = environment.threads().createWorker("group-pattern", 1, Threads.Priority.BACKGROUND);
+        StateBudget budget = new StateBudget(config.maxBrokerStateBytes(), metrics::recordCapacityRefusal);
+        metrics.addBudget(budget);
+        Worker patternWorker = environment.threads().createWorker("group-pattern", 1, Threads.Priority.BACKGROUND);
         for (CoordinatorHost shard : shards) {
             int shardIndex = coordinator.shardCoordinators.size();
-            ShardCoordinator shardCoordinator = new ShardCoordinator(brokerId, shard.getEventLoop(), partitionId -> partitionId.getShardIndex(shards.size()) == shardIndex,
- leadership -> new PartitionCoordinator(shard.getEventLoop(), leadership, environment.random(), metrics,
- failureHandler -> new LoadedPartition(environment, config, shard, leadership, budget, patternWorker, metrics, failureHandler)));
+            ShardCoordinator shardCoordinator = new ShardCoordinator(
+                    brokerId,
+                    shard.getEventLoop(),
+                    partitionId -> partitionId.getShardIndex(shards.size()) == shardIndex,
+                    leadership -> new PartitionCoordinator(
+                            shard.getEventLoop(),
+                            leadership,
+                            environment.random(),
+                            metrics,
+                            failureHandler -> new LoadedPartition(
+                                    environment,
+                                    config,
+                                    shard,
+                                    leadership,
+                                    budget,
+                                    patternWorker,
+                                    metrics,
+                                    failureHandler)));
             coordinator.shardCoordinators.add(shardCoordinator);
             Runnable imageListener = () -> coordinator.applyImage(shard.getImage(), shardCoordinator);
             shard.getEventLoop().execute(() -> {
@@ -101,14 +115,16 @@ public final class GroupCoordinator {
         return answerDuringLoad(
                 submitRequest(
                         request.groupId(),
-                        GroupOperation.createWrite(groups -> MembershipRequests.handleHeartbeat(groups.table(), request))),
+                        GroupOperation.createWrite(
+                                groups -> MembershipRequests.handleHeartbeat(groups.table(), request))),
                 HeartbeatResponseData::new);
     }
 
     /** Removes the members of {@code request}, which has the form of version 3 or later. */
     public CompletableFuture<LeaveGroupResponseData> leaveGroup(LeaveGroupRequestData request) {
         return submitRequest(
-                request.groupId(), GroupOperation.createWrite(groups -> MembershipRequests.leaveGroup(groups.table(), request)));
+                request.groupId(),
+                GroupOperation.createWrite(groups -> MembershipRequests.leaveGroup(groups.table(), request)));
     }
 
     public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
@@ -121,31 +137,37 @@ public final class GroupCoordinator {
 
     public CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request) {
         return submitRequest(
-                request.groupId(), GroupOperation.createWrite(groups -> groups.offsets().commitOffsets(request)));
+                request.groupId(),
+                GroupOperation.createWrite(groups -> groups.offsets().commitOffsets(request)));
     }
 
     public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchOffsets(
             OffsetFetchRequestData.OffsetFetchRequestGroup request) {
         return submitRequest(
-                request.groupId(), GroupOperation.createRead(groups -> groups.offsets().fetchOffsets(request)));
+                request.groupId(),
+                GroupOperation.createRead(groups -> groups.offsets().fetchOffsets(request)));
     }
 
     public CompletableFuture<OffsetDeleteResponseData> deleteOffsets(OffsetDeleteRequestData request) {
         return submitRequest(
-                request.groupId(), GroupOperation.createWrite(groups -> groups.offsets().deleteOffsets(request)));
+                request.groupId(),
+                GroupOperation.createWrite(groups -> groups.offsets().deleteOffsets(request)));
     }
 
     public CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(String groupId) {
-        return submitRequest(groupId, GroupOperation.createRead(groups -> AdminRequests.describeGroup(groups.table(), groupId)));
+        return submitRequest(
+                groupId, GroupOperation.createRead(groups -> AdminRequests.describeGroup(groups.table(), groupId)));
     }
 
     public CompletableFuture<ConsumerGroupDescribeResponseData.DescribedGroup> describeConsumerGroup(String groupId) {
         return submitRequest(
-                groupId, GroupOperation.createRead(groups -> AdminRequests.describeConsumerGroup(groups.table(), groupId)));
+                groupId,
+                GroupOperation.createRead(groups -> AdminRequests.describeConsumerGroup(groups.table(), groupId)));
     }
 
     public CompletableFuture<String> deleteGroup(String groupId) {
-        return submitRequest(groupId, GroupOperation.createWrite(groups -> AdminRequests.deleteGroup(groups.table(), groupId)));
+        return submitRequest(
+                groupId, GroupOperation.createWrite(groups -> AdminRequests.deleteGroup(groups.table(), groupId)));
     }
 
     /** Lists the groups of the partitions that this broker leads. It fails with a retriable error rather than omit any. */

@@ -1,7 +1,6 @@
 package io.tierlog.coordinator;
 
 import io.tierlog.common.RequestException;
-import io.tierlog.coordinator.state.GroupTable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

@@ -1,34 +1,34 @@
 package io.tierlog.coordinator;
 
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.classic.ClassicGroup;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
-import io.tierlog.coordinator.state.OffsetRequests;
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import io.tierlog.coordinator.log.GroupRecord;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
-import io.tierlog.common.RequestException;
-import io.tierlog.common.io.EventLoop;
 import io.tierlog.coordinator.log.GroupCheckpointer;
+import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.LeadershipConfirmer;
 import io.tierlog.coordinator.log.LogChannel;
 import io.tierlog.coordinator.log.LogLoader;
 import io.tierlog.coordinator.log.LogWriter;
 import io.tierlog.coordinator.log.OffsetsLog;
 import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.MemberIds;
+import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.state.GroupTable;
+import io.tierlog.coordinator.state.OffsetRequests;
+import io.tierlog.metadata.MetadataImage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +39,16 @@ import org.jspecify.annotations.Nullable;
 final class LoadedPartition {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMinutes(1);
 
-    private final CoordinatorConfig config; private final Clock clock; private final CoordinatorMetrics metrics;
+    private final CoordinatorConfig config;
+    private final Clock clock;
+    private final CoordinatorMetrics metrics;
     private final EventLoop loop;
     private final LogChannel channel;
     private final LogWriter writer;
     private final LeadershipConfirmer confirmer;
-    private final Deadlines deadlines; private final StateBudget budget; private final LoadedGroups groups;
+    private final Deadlines deadlines;
+    private final StateBudget budget;
+    private final LoadedGroups groups;
     private final GroupTable table;
     private final Deadline maintenance;
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
@@ -53,25 +57,48 @@ final class LoadedPartition {
     /** Null until the load has completed. */
     private @Nullable GroupCheckpointer checkpointer;
 
-    LoadedPartition(NodeEnvironment environment, CoordinatorConfig config, CoordinatorHost shard, OffsetsLog.Leadership leadership,
- StateBudget brokerBudget, Worker patternWorker, CoordinatorMetrics metrics, Consumer<Throwable> failureHandler) {
- this.config = config; this.clock = environment.clock(); this.metrics = metrics;
+    LoadedPartition(
+            NodeEnvironment environment,
+            CoordinatorConfig config,
+            CoordinatorHost shard,
+            OffsetsLog.Leadership leadership,
+            StateBudget brokerBudget,
+            Worker patternWorker,
+            CoordinatorMetrics metrics,
+            Consumer<Throwable> failureHandler) {
+        this.config = config;
+        this.clock = environment.clock();
+        this.metrics = metrics;
         this.loop = shard.getEventLoop();
         this.channel = new LogChannel(shard, leadership, loop, shard::getImage, failureHandler);
-        this.writer = new LogWriter(
-                channel, clock, config.maxFragmentBytes(), this::onEntryCommitted);
+        this.writer = new LogWriter(channel, clock, config.maxFragmentBytes(), this::onEntryCommitted);
         this.confirmer = new LeadershipConfirmer(channel);
         this.deadlines = new Deadlines(loop, clock);
- GroupConfig groupConfig = config.groups();
- this.budget = brokerBudget.createChild(groupConfig.maxStateBytes());
- metrics.addBudget(budget);
- MemberIds memberIds = new MemberIds(environment::generateId);
- Supplier<MetadataImage> imageSupplier = shard::getImage;
- Consumer<GroupRecord> recordWriter = writer::writeRecord;
- this.table = new GroupTable(groupConfig, budget, imageSupplier, recordWriter,
- groupId -> new ClassicGroup(groupConfig, budget, deadlines, memberIds, imageSupplier, recordWriter, groupId),
- groupId -> new ConsumerGroup(groupConfig, budget, clock, deadlines, patternWorker, memberIds, imageSupplier, recordWriter, groupId));
- this.groups = new LoadedGroups(table, new OffsetRequests(table, groupConfig, budget, imageSupplier, recordWriter));
+        GroupConfig groupConfig = config.groups();
+        this.budget = brokerBudget.createChild(groupConfig.maxStateBytes());
+        metrics.addBudget(budget);
+        MemberIds memberIds = new MemberIds(environment::generateId);
+        Supplier<MetadataImage> imageSupplier = shard::getImage;
+        Consumer<GroupRecord> recordWriter = writer::writeRecord;
+        this.table = new GroupTable(
+                groupConfig,
+                budget,
+                imageSupplier,
+                recordWriter,
+                groupId -> new ClassicGroup(
+                        groupConfig, budget, deadlines, memberIds, imageSupplier, recordWriter, groupId),
+                groupId -> new ConsumerGroup(
+                        groupConfig,
+                        budget,
+                        clock,
+                        deadlines,
+                        patternWorker,
+                        memberIds,
+                        imageSupplier,
+                        recordWriter,
+                        groupId));
+        this.groups =
+                new LoadedGroups(table, new OffsetRequests(table, groupConfig, budget, imageSupplier, recordWriter));
         this.maintenance = deadlines.createDeadline(this::runMaintenance);
     }
 
@@ -82,13 +109,7 @@ final class LoadedPartition {
      */
     void loadGroups(boolean followsUnknownAppend, Runnable onLoaded) {
         LogLoader loader = new LogLoader(channel, table::replayRecord, loadedBytes -> {
-            checkpointer = new GroupCheckpointer(
-                    channel,
-                    writer,
-                    clock,
-                    config.checkpoints(),
-                    table,
-                    loadedBytes);
+            checkpointer = new GroupCheckpointer(channel, writer, clock, config.checkpoints(), table, loadedBytes);
             table.resumeGroups();
             maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());
             onLoaded.run();
@@ -149,7 +170,9 @@ final class LoadedPartition {
     /** Discards the state, and fails every pending request with {@code refusal}. */
     void close(RequestException refusal) {
         channel.close();
-        deadlines.cancelAll(); budget.releaseAllBytes(); metrics.removeBudget(budget);
+        deadlines.cancelAll();
+        budget.releaseAllBytes();
+        metrics.removeBudget(budget);
         List<CompletableFuture<?>> responses = List.copyOf(pendingResponses.values());
         pendingResponses.clear();
         responses.forEach(response -> response.completeExceptionally(refusal));

@@ -1,15 +1,15 @@
 package io.tierlog.coordinator;
 
-import io.tierlog.common.io.EventLoop;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.coordinator.log.OffsetsLog;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +22,9 @@ import org.slf4j.LoggerFactory;
 final class PartitionCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionCoordinator.class);
 
-    private final EventLoop loop; private final CoordinatorMetrics metrics; private final Function<Consumer<Throwable>, LoadedPartition> partitionFactory;
+    private final EventLoop loop;
+    private final CoordinatorMetrics metrics;
+    private final Function<Consumer<Throwable>, LoadedPartition> partitionFactory;
     private final OffsetsLog.Leadership leadership;
     private final Backoff backoff;
     private @Nullable LoadedPartition partition;
@@ -31,12 +33,17 @@ final class PartitionCoordinator {
     private boolean failureLogged;
 
     /** Creates a coordinator; {@code partitionFactory} returns an empty state that reports failures to its argument. */
-PartitionCoordinator(EventLoop loop, OffsetsLog.Leadership leadership, RandomGenerator random, CoordinatorMetrics metrics, Function<Consumer<Throwable>, LoadedPartition> partitionFactory) { this.loop = loop; this.metrics = metrics; this.partitionFactory = partitionFactory;
+    PartitionCoordinator(
+            EventLoop loop,
+            OffsetsLog.Leadership leadership,
+            RandomGenerator random,
+            CoordinatorMetrics metrics,
+            Function<Consumer<Throwable>, LoadedPartition> partitionFactory) {
+        this.loop = loop;
+        this.metrics = metrics;
+        this.partitionFactory = partitionFactory;
         this.leadership = leadership;
-        this.backoff = new Backoff(
-                Duration.ofMillis(20),
-                Duration.ofSeconds(1),
-                random);
+        this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), random);
     }
 
     int getLeaderEpoch() {

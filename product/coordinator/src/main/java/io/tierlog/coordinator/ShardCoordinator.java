@@ -1,25 +1,34 @@
 package io.tierlog.coordinator;
 
-import io.tierlog.common.io.EventLoop;
-import java.util.function.Function;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.coordinator.log.OffsetsLog;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Runs a coordinator for each partition of the offsets topic that this broker leads and this shard owns. Owned by the shard. */
 final class ShardCoordinator {
-    private final int brokerId; private final EventLoop loop; private final Function<OffsetsLog.Leadership, PartitionCoordinator> coordinatorFactory;
+    private final int brokerId;
+    private final EventLoop loop;
+    private final Function<OffsetsLog.Leadership, PartitionCoordinator> coordinatorFactory;
     private final Predicate<PartitionId> ownership;
     private final NavigableMap<PartitionId, PartitionCoordinator> coordinators = new TreeMap<>();
 
-    ShardCoordinator(int brokerId, EventLoop loop, Predicate<PartitionId> ownership, Function<OffsetsLog.Leadership, PartitionCoordinator> coordinatorFactory) { this.brokerId = brokerId; this.loop = loop; this.coordinatorFactory = coordinatorFactory;
+    ShardCoordinator(
+            int brokerId,
+            EventLoop loop,
+            Predicate<PartitionId> ownership,
+            Function<OffsetsLog.Leadership, PartitionCoordinator> coordinatorFactory) {
+        this.brokerId = brokerId;
+        this.loop = loop;
+        this.coordinatorFactory = coordinatorFactory;
         this.ownership = ownership;
     }
 
@@ -44,8 +53,7 @@ final class ShardCoordinator {
             } else {
                 response.completeExceptionally(new RequestException(
                         Errors.NOT_COORDINATOR,
-                        "brokerId=%d is not the writable leader of partition=%s"
-                                .formatted(brokerId, partitionId)));
+                        "brokerId=%d is not the writable leader of partition=%s".formatted(brokerId, partitionId)));
             }
         });
         return response;
@@ -63,7 +71,7 @@ final class ShardCoordinator {
             coordinator.close();
         }
         if (leads) {
-            coordinator = coordinatorFactory.apply( new OffsetsLog.Leadership(partitionId, state.leaderEpoch()));
+            coordinator = coordinatorFactory.apply(new OffsetsLog.Leadership(partitionId, state.leaderEpoch()));
             coordinators.put(partitionId, coordinator);
             coordinator.startLoading();
         }

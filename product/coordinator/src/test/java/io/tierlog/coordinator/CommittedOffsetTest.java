@@ -1,8 +1,5 @@
 package io.tierlog.coordinator;
 
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.format.BlobFormat;
@@ -16,6 +13,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -172,9 +172,14 @@ class CommittedOffsetTest {
         FakeBroker large = new FakeBroker(1, CoordinatorConfig.createDefault(Duration.ofDays(400), (192 << 20) / 6));
         large.setTopic(FakeBroker.TOPIC, 3000);
         var topic = new OffsetCommitRequestTopic().setName(FakeBroker.TOPIC);
-        IntStream.range(0, 3000).forEach(index -> topic.partitions().add(new OffsetCommitRequestPartition().setPartitionIndex(index).setCommittedOffset(7)));
+        IntStream.range(0, 3000)
+                .forEach(index -> topic.partitions()
+                        .add(new OffsetCommitRequestPartition()
+                                .setPartitionIndex(index)
+                                .setCommittedOffset(7)));
         for (int index = 0; index < 15 * 400 / 16; index++) {
-            large.await(large.coordinator.commitOffsets(new OffsetCommitRequestData().setGroupId("one-off-" + index).setTopics(List.of(topic))));
+            large.await(large.coordinator.commitOffsets(
+                    new OffsetCommitRequestData().setGroupId("one-off-" + index).setTopics(List.of(topic))));
         }
         double usageRatio = large.getUsageRatio();
         assertThat(usageRatio).isBetween(0.5, 0.9);

@@ -1,7 +1,5 @@
 package io.tierlog.coordinator;
 
-import java.util.concurrent.FutureTask;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
@@ -13,6 +11,8 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -159,7 +159,8 @@ class ConsumerProtocolTest {
             broker.await(member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("a" + index)));
         }
         Member member = new Member(null);
-        assertThat(broker.awaitRefusal(member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("b"))))
+        assertThat(broker.awaitRefusal(
+                        member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("b"))))
                 .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
         broker.await(member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("a0")));
     }
@@ -258,7 +259,8 @@ class ConsumerProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}", "((a?){100}){50}"})
+    @ValueSource(
+            strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}", "((a?){100}){50}"})
     void refusesInvalidOrExplosiveRegularExpression(String regex) {
         Member member = new Member(null);
         assertThat(broker.awaitRefusal(

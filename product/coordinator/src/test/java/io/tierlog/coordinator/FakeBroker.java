@@ -92,7 +92,9 @@ final class FakeBroker implements CoordinatorHost {
                         groups.maxOffsetMetadataLength(),
                         maxStateBytes),
                 config.checkpoints(),
-                256, 100, config.maxBrokerStateBytes());
+                256,
+                100,
+                config.maxBrokerStateBytes());
     }
 
     FakeBroker(long seed, CoordinatorConfig config) {
@@ -169,9 +171,11 @@ final class FakeBroker implements CoordinatorHost {
         failOver();
     }
 
-    double getUsageRatio() { return environment.metrics().getValue(CoordinatorMetrics.USAGE_RATIO); }
+    double getUsageRatio() {
+        return environment.metrics().getValue(CoordinatorMetrics.USAGE_RATIO);
+    }
 
-/** Returns how often the coordinator discarded its state within a leader epoch. */
+    /** Returns how often the coordinator discarded its state within a leader epoch. */
     double getFailureCount() {
         return environment.metrics().getValue("group_coordinator_failures_total");
     }

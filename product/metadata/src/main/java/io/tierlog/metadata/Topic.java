@@ -21,8 +21,6 @@ public record Topic(UUID topicId, String name, TopicConfig config, List<Partitio
         return TopicPolicy.selectPolicy(name);
     }
 
-    
-
     /** Returns the replication factor of the first partition, which new partitions get too. */
     public int getReplicationFactor() {
         return partitions.getFirst().state().getReplicationFactor();

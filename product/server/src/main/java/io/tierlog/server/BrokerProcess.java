@@ -1,6 +1,5 @@
 package io.tierlog.server;
 
-import io.tierlog.coordinator.CoordinatorConfig;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.util.internal.PlatformDependent;
 import io.tierlog.broker.Broker;
@@ -9,6 +8,7 @@ import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
+import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
@@ -67,7 +67,8 @@ public final class BrokerProcess implements AutoCloseable {
                             config.localCapacityBytes(),
                             config.scrub(),
                             budget.shardCount(),
-                            config.producerIdExpiration()),
+                            config.producerIdExpiration(),
+                            config.offsetsRetention()),
                     budget);
             return process;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -127,7 +128,10 @@ public final class BrokerProcess implements AutoCloseable {
             resources.push(KafkaServer.startListener(
                     services,
                     broker.getLogServices(),
-                    broker.getConnectionLoopServices(), CoordinatorConfig.createDefault(config.offsetsRetention(), budget.heap().groupStateBytes()), ListenerConfig.createDefault(
+                    broker.getConnectionLoopServices(),
+                    CoordinatorConfig.createDefault(
+                            config.offsetsRetention(), budget.heap().groupStateBytes()),
+                    ListenerConfig.createDefault(
                             broker.getLogServices().size()
                                     + broker.getConnectionLoopServices().size(),
                             budget)));

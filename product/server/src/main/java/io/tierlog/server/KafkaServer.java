@@ -20,14 +20,12 @@ public final class KafkaServer {
     public static KafkaListener startListener(
             BrokerServices broker,
             List<LogService> logServices,
-            List<LogService> connectionLoopServices, CoordinatorConfig coordinatorConfig,
+            List<LogService> connectionLoopServices,
+            CoordinatorConfig coordinatorConfig,
             ListenerConfig config)
             throws IOException {
         GroupCoordinator coordinator = OffsetsTopicAccess.startCoordinator(
-                broker.environment(),
-                coordinatorConfig,
-                broker.config().nodeId(),
-                logServices);
+                broker.environment(), coordinatorConfig, broker.config().nodeId(), logServices);
         Function<List<LogService>, List<KafkaListener.Shard>> createShards = services -> services.stream()
                 .map(logService -> new KafkaListener.Shard(
                         logService.getEventLoop(),

@@ -3,9 +3,6 @@ package io.tierlog.cli.client;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,8 +18,6 @@ import picocli.CommandLine.Option;
 @Command(name = "produce", description = "Write each line of stdin as one record, with acks=all.")
 @SuppressWarnings("NullAway.Init")
 public final class ProduceCommand extends ClientCommand {
-    /** Maps each byte to one character and back, so that input in any encoding is stored unchanged. */
-    private static final Charset RAW_BYTES = StandardCharsets.ISO_8859_1;
 
     @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The topic.")
     String topic;
@@ -37,7 +32,7 @@ public final class ProduceCommand extends ClientCommand {
     @Option(
             names = "--key-separator",
             paramLabel = "TEXT",
-            description = "Each line is the key, TEXT and the value. Default: no key.")
+            description = "Each line is the key, TEXT and the value; empty lines are skipped. Default: no key.")
     @Nullable
     String keySeparator;
 
@@ -50,7 +45,7 @@ public final class ProduceCommand extends ClientCommand {
         try (Admin admin = createAdmin()) {
             PartitionOffsets.listPartitions(admin, topic, partitionIndex);
         }
-        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, RAW_BYTES));
+        LineReader input = new LineReader(System.in);
         try (var producer =
                 new KafkaProducer<>(createClientProperties(), new ByteArraySerializer(), new ByteArraySerializer())) {
             String line;
@@ -72,23 +67,29 @@ public final class ProduceCommand extends ClientCommand {
         byte[] key = null;
         String value = line;
         if (keySeparator != null) {
-            String rawSeparator = new String(keySeparator.getBytes(StandardCharsets.UTF_8), RAW_BYTES);
+            if (line.isEmpty()) {
+                return;
+            }
+            String rawSeparator = LineReader.convertToRaw(keySeparator, StandardCharsets.UTF_8);
             int separatorIndex = line.indexOf(rawSeparator);
             if (separatorIndex < 0) {
                 firstFailure.compareAndSet(
                         null, "Line %d lacks the key separator '%s'".formatted(lineNumber, keySeparator));
                 return;
             }
-            key = line.substring(0, separatorIndex).getBytes(RAW_BYTES);
+            key = line.substring(0, separatorIndex).getBytes(LineReader.RAW_BYTES);
             value = line.substring(separatorIndex + rawSeparator.length());
         }
-        producer.send(new ProducerRecord<>(topic, partitionIndex, key, value.getBytes(RAW_BYTES)), (_, failure) -> {
-            if (failure == null) {
-                acknowledgedCount.incrementAndGet();
-            } else {
-                firstFailure.compareAndSet(
-                        null, "Line %d failed: %s".formatted(lineNumber, FailureMessages.describeFailure(failure)));
-            }
-        });
+        producer.send(
+                new ProducerRecord<>(topic, partitionIndex, key, value.getBytes(LineReader.RAW_BYTES)),
+                (_, failure) -> {
+                    if (failure == null) {
+                        acknowledgedCount.incrementAndGet();
+                    } else {
+                        firstFailure.compareAndSet(
+                                null,
+                                "Line %d failed: %s".formatted(lineNumber, FailureMessages.describeFailure(failure)));
+                    }
+                });
     }
 }

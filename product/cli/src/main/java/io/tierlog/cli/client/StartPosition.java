@@ -1,8 +1,7 @@
 package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.CommandException;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import io.tierlog.cli.support.Timestamps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +14,7 @@ import picocli.CommandLine;
 
 /** A position in each partition: {@code offset} if it is not null, otherwise the offset that {@code spec} selects. */
 record StartPosition(OffsetSpec spec, @Nullable Long offset) {
-    static final String SYNTAX = "earliest, latest, an offset, or a time such as 2026-05-01T08:00:00Z";
+    static final String SYNTAX = "earliest, latest, an offset, or " + Timestamps.SYNTAX;
 
     static StartPosition parsePosition(String text) {
         if (text.equalsIgnoreCase("earliest")) {
@@ -27,14 +26,9 @@ record StartPosition(OffsetSpec spec, @Nullable Long offset) {
         if (text.matches("\\d{1,18}")) {
             return new StartPosition(OffsetSpec.earliest(), Long.valueOf(text));
         }
-        try {
-            // Negative timestamps have special meanings in ListOffsets.
-            long timestampMs =
-                    Math.max(0, OffsetDateTime.parse(text).toInstant().toEpochMilli());
-            return new StartPosition(OffsetSpec.forTimestamp(timestampMs), null);
-        } catch (DateTimeParseException _) {
-            throw new CommandLine.TypeConversionException("'" + text + "' is not " + SYNTAX);
-        }
+        long timestampMs = Timestamps.parseTimestampMs(text)
+                .orElseThrow(() -> new CommandLine.TypeConversionException("'" + text + "' is not " + SYNTAX));
+        return new StartPosition(OffsetSpec.forTimestamp(timestampMs), null);
     }
 
     /** A time after the last record selects the end of the partition. An offset outside the partition is an error. */

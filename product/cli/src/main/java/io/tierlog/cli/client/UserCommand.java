@@ -1,11 +1,13 @@
 package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.ClientCommand;
+import io.tierlog.common.config.TypedInput;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.runtime.security.ClientSettings;
 import io.tierlog.runtime.security.PrivateFiles;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -82,7 +84,10 @@ public final class UserCommand {
                     "--output=" + outputFile + " exists already; remove it or choose another name");
             String password = passwordFile == null
                     ? generatePassword()
-                    : Files.readAllLines(passwordFile).stream().findFirst().orElse("");
+                    : TypedInput.readText("The password file", passwordFile)
+                            .lines()
+                            .findFirst()
+                            .orElse("");
             checkUsage(!password.isEmpty(), "The first line of --password-file is empty");
             try (Admin admin = createAdmin()) {
                 // The file comes first, so that no password takes effect that nobody knows.
@@ -118,9 +123,10 @@ public final class UserCommand {
             if (authorityFile != null) {
                 settings.putAll(ClientSettings.createForAuthority(authorityFile));
             }
-            StringWriter text = new StringWriter();
+            // Kafka's tools read ISO 8859-1. Only the stream variant escapes the characters outside ASCII.
+            ByteArrayOutputStream text = new ByteArrayOutputStream();
             settings.store(text, null);
-            return text.toString().replace("\\=", "=");
+            return text.toString(StandardCharsets.US_ASCII).replace("\\=", "=");
         }
 
         private static String generatePassword() {

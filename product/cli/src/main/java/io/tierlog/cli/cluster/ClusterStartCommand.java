@@ -7,6 +7,7 @@ import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.config.TypedInput;
 import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3Config;
@@ -112,7 +113,7 @@ final class ClusterStartCommand extends BaseCommand {
         ClusterLayout layout = resolveLayout(newCluster ? null : new ClusterDirectory(path).readLayout());
         // A node has another working directory.
         settings.replaceAll((key, value) -> key.endsWith(".file") && !value.isBlank()
-                ? Path.of(value.strip()).toAbsolutePath().toString()
+                ? TypedInput.parsePath(value.strip()).toAbsolutePath().toString()
                 : value);
         checkSettings(layout, newCluster);
         if (newCluster) {

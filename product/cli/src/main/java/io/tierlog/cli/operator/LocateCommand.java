@@ -4,6 +4,7 @@ import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.cli.support.TextTable;
+import io.tierlog.cli.support.Timestamps;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.Units;
@@ -16,7 +17,6 @@ import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.tiering.OffsetLocation;
 import java.io.IOException;
-import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -120,13 +120,8 @@ public final class LocateCommand extends ClientCommand {
     }
 
     private long parseTime(String text) {
-        try {
-            // Negative timestamps have other meanings in ListOffsets.
-            return Math.max(0, OffsetDateTime.parse(text).toInstant().toEpochMilli());
-        } catch (java.time.DateTimeException | ArithmeticException _) {
-            throw createUsageError(
-                    "--time must be a time with a zone, such as 2026-05-01T08:00:00Z, but is '" + text + "'");
-        }
+        return Timestamps.parseTimestampMs(text)
+                .orElseThrow(() -> createUsageError("--time must be " + Timestamps.SYNTAX + ", but is '" + text + "'"));
     }
 
     private PartitionEntry findPartition(ClusterDescription cluster) {

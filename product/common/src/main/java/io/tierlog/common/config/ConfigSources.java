@@ -1,14 +1,8 @@
 package io.tierlog.common.config;
 
-import java.io.IOException;
-import java.io.StringReader;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Properties;
 import java.util.TreeMap;
 
 /** Reads the unparsed settings of a properties file and of environment variables. */
@@ -20,19 +14,7 @@ final class ConfigSources {
     private ConfigSources() {}
 
     static Map<String, String> readFile(Path file) {
-        Properties properties = new Properties();
-        try {
-            properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
-        } catch (NoSuchFileException e) {
-            throw new ConfigException("Configuration file " + file + " does not exist", e);
-        } catch (CharacterCodingException e) {
-            throw new ConfigException("Configuration file " + file + " is not encoded in UTF-8", e);
-        } catch (IOException | IllegalArgumentException e) {
-            throw new ConfigException("Cannot read configuration file " + file + ": " + e, e);
-        }
-        Map<String, String> values = new TreeMap<>();
-        properties.forEach((key, value) -> values.put((String) key, (String) value));
-        return values;
+        return TypedInput.readUniqueProperties("Configuration file", file);
     }
 
     static Map<String, String> readEnvironment(Map<String, String> environment) {

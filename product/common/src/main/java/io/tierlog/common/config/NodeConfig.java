@@ -40,7 +40,8 @@ public record NodeConfig(
         long localCapacityBytes,
         Scrub scrub,
         int shardCount,
-        Duration producerIdExpiration, Duration offsetsRetention) {
+        Duration producerIdExpiration,
+        Duration offsetsRetention) {
     private static final Endpoint DEFAULT_BROKER_ADDRESS = new Endpoint("127.0.0.1", 9092);
     private static final int MAX_DEFAULT_SHARD_COUNT = 8;
 
@@ -142,7 +143,8 @@ public record NodeConfig(
                         Settings.SCRUB_BYTES_PER_SECOND.findValue(values).orElse(64L << 20),
                         Settings.SCRUB_INTERVAL.findValue(values).orElse(Duration.ofDays(7))),
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
-                Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)), Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)));
+                Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)),
+                Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)));
         config.validateAddresses();
         return config;
     }

@@ -44,9 +44,10 @@ final class Settings {
             "producer.id.expiration.ms",
             value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
 
-    static final Setting<Duration> OFFSETS_RETENTION = new Setting<>("offsets.retention.ms", value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE)));
+    static final Setting<Duration> OFFSETS_RETENTION = new Setting<>(
+            "offsets.retention.ms", value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE)));
 
- static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
+    static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
             "scrub.bytes.per.second", value -> value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE));
     static final Setting<Duration> SCRUB_INTERVAL = new Setting<>(
             "scrub.interval.ms",
@@ -90,7 +91,8 @@ final class Settings {
             SCRUB_BYTES_PER_SECOND,
             SCRUB_INTERVAL,
             SHARD_COUNT,
-            PRODUCER_ID_EXPIRATION, OFFSETS_RETENTION);
+            PRODUCER_ID_EXPIRATION,
+            OFFSETS_RETENTION);
 
     private Settings() {}
 

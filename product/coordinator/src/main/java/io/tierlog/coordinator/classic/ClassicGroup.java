@@ -1,20 +1,17 @@
 package io.tierlog.coordinator.classic;
 
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
+import io.tierlog.coordinator.membership.Deadlines;
 import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.MemberIds;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.RequestOrigin;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.metadata.MetadataImage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +21,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
@@ -43,16 +42,23 @@ import org.jspecify.annotations.Nullable;
 /** The requests of the classic protocol, in which a member computes the assignment. Owned by the shard. */
 public final class ClassicGroup implements Membership {
     private final GroupConfig config;
-private final StateBudget budget;
-private final MemberIds memberIds;
+    private final StateBudget budget;
+    private final MemberIds memberIds;
     private final String groupId;
     private final ClassicMembers members;
     private final Rebalancer rebalancer;
 
-    public ClassicGroup(GroupConfig config, StateBudget budget, Deadlines deadlines, MemberIds memberIds, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter, String groupId) {
+    public ClassicGroup(
+            GroupConfig config,
+            StateBudget budget,
+            Deadlines deadlines,
+            MemberIds memberIds,
+            Supplier<MetadataImage> imageSupplier,
+            Consumer<GroupRecord> recordWriter,
+            String groupId) {
         this.config = config;
-this.budget = budget;
-this.memberIds = memberIds;
+        this.budget = budget;
+        this.memberIds = memberIds;
         this.groupId = groupId;
         this.members = new ClassicMembers(config, budget, deadlines, memberIds, groupId);
         this.rebalancer = new Rebalancer(config, deadlines, imageSupplier, recordWriter, groupId, members);
@@ -243,7 +249,7 @@ this.memberIds = memberIds;
 
     /** Returns the protocols of a valid request, without duplicates. {@code existing} is the member that joins again. */
     private List<Protocol> validateJoin(JoinGroupRequestData request, @Nullable ClassicMember existing) {
-        
+
         if (request.sessionTimeoutMs() < config.minSessionTimeout().toMillis()
                 || request.sessionTimeoutMs() > config.maxSessionTimeout().toMillis()) {
             throw new RequestException(
@@ -271,7 +277,9 @@ this.memberIds = memberIds;
         if (existing == null) {
             config.checkMemberCount(groupId, members.getCount());
         }
-        budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS,
+        budget.checkCapacity(
+                groupId,
+                StateBudget.Growth.MEMBERS,
                 sizeBytes - (existing == null ? 0 : ClassicMember.estimateBytes(existing.protocols)),
                 Errors.GROUP_MAX_SIZE_REACHED);
         return protocols;

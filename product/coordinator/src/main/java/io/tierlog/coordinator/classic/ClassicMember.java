@@ -1,16 +1,9 @@
 package io.tierlog.coordinator.classic;
 
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import io.tierlog.coordinator.log.GroupRecord;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.Deadlines;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

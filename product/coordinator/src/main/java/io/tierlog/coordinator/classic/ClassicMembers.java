@@ -1,18 +1,13 @@
 package io.tierlog.coordinator.classic;
 
-import org.apache.kafka.common.protocol.Errors;
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import io.tierlog.coordinator.log.GroupRecord;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.MemberIds;
 import io.tierlog.coordinator.membership.MemberIndex;
+import io.tierlog.coordinator.membership.StateBudget;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a classic group in join order, their indexes, and the ids that were issued but not yet used. */
@@ -29,9 +25,9 @@ final class ClassicMembers {
     private static final int RESERVATION_BYTES = 512;
 
     private final GroupConfig config;
-private final StateBudget budget;
-private final Deadlines deadlines;
-private final MemberIds memberIds;
+    private final StateBudget budget;
+    private final Deadlines deadlines;
+    private final MemberIds memberIds;
     private final String groupId;
     private final MemberIndex<ClassicMember> index;
     private final Map<String, Integer> supporterCounts = new HashMap<>();
@@ -39,9 +35,9 @@ private final MemberIds memberIds;
 
     ClassicMembers(GroupConfig config, StateBudget budget, Deadlines deadlines, MemberIds memberIds, String groupId) {
         this.config = config;
-this.budget = budget;
-this.deadlines = deadlines;
-this.memberIds = memberIds;
+        this.budget = budget;
+        this.deadlines = deadlines;
+        this.memberIds = memberIds;
         this.groupId = groupId;
         this.index = new MemberIndex<>(groupId, member -> member.identity);
     }
@@ -126,7 +122,7 @@ this.memberIds = memberIds;
     String reserveMemberId(String clientId, int timeoutMs) {
         config.checkMemberCount(groupId, reservedIds.size());
         budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS, RESERVATION_BYTES, Errors.GROUP_MAX_SIZE_REACHED);
-String memberId = memberIds.generateMemberId(clientId);
+        String memberId = memberIds.generateMemberId(clientId);
         Deadline deadline = deadlines.createDeadline(() -> releaseReservation(memberId));
         deadline.setTimeout(timeoutMs);
         reservedIds.put(memberId, deadline);

@@ -1,18 +1,15 @@
 package io.tierlog.coordinator.classic;
 
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.metadata.MetadataImage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
@@ -29,8 +26,8 @@ final class Rebalancer {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
 
     private final GroupConfig config;
-private final Supplier<MetadataImage> imageSupplier;
-private final Consumer<GroupRecord> recordWriter;
+    private final Supplier<MetadataImage> imageSupplier;
+    private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final ClassicMembers members;
     private final Deadline phaseDeadline;
@@ -43,10 +40,16 @@ private final Consumer<GroupRecord> recordWriter;
     private int joinedCount;
     private long changeTimeMs;
 
-    Rebalancer(GroupConfig config, Deadlines deadlines, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter, String groupId, ClassicMembers members) {
+    Rebalancer(
+            GroupConfig config,
+            Deadlines deadlines,
+            Supplier<MetadataImage> imageSupplier,
+            Consumer<GroupRecord> recordWriter,
+            String groupId,
+            ClassicMembers members) {
         this.config = config;
-this.imageSupplier = imageSupplier;
-this.recordWriter = recordWriter;
+        this.imageSupplier = imageSupplier;
+        this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.members = members;
         this.phaseDeadline = deadlines.createDeadline(this::expirePhase);

@@ -1,29 +1,29 @@
 package io.tierlog.coordinator.consumer;
 
-import io.tierlog.common.io.Worker;
-import io.tierlog.metadata.Topic;
-import java.util.stream.Stream;
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Subscription;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.MemberIds;
 import io.tierlog.coordinator.membership.MemberIndex;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.RequestOrigin;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
@@ -47,28 +47,38 @@ public final class ConsumerGroup implements Membership {
     private static final int MEMBER_BYTES = 2048;
 
     private final GroupConfig config;
-private final StateBudget budget;
-private final Deadlines deadlines;
-private final MemberIds memberIds;
-private final Supplier<MetadataImage> imageSupplier;
-private final Consumer<GroupRecord> recordWriter;
+    private final StateBudget budget;
+    private final Deadlines deadlines;
+    private final MemberIds memberIds;
+    private final Supplier<MetadataImage> imageSupplier;
+    private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final SubscriptionIndex subscriptions;
     private final Reconciler reconciler = new Reconciler();
     private final MemberIndex<ConsumerMember> members;
     private final TargetAssignment targets;
 
-    public ConsumerGroup(GroupConfig config, StateBudget budget, Clock clock, Deadlines deadlines, Worker worker, MemberIds memberIds, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter, String groupId) {
+    public ConsumerGroup(
+            GroupConfig config,
+            StateBudget budget,
+            Clock clock,
+            Deadlines deadlines,
+            Worker worker,
+            MemberIds memberIds,
+            Supplier<MetadataImage> imageSupplier,
+            Consumer<GroupRecord> recordWriter,
+            String groupId) {
         this.config = config;
-this.budget = budget;
-this.deadlines = deadlines;
-this.memberIds = memberIds;
-this.imageSupplier = imageSupplier;
-this.recordWriter = recordWriter;
+        this.budget = budget;
+        this.deadlines = deadlines;
+        this.memberIds = memberIds;
+        this.imageSupplier = imageSupplier;
+        this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.subscriptions = new SubscriptionIndex(budget, pattern -> new PatternResolver(pattern, worker, deadlines));
         this.members = new MemberIndex<>(groupId, member -> member.identity);
-        this.targets = new TargetAssignment(config, budget, clock, imageSupplier, recordWriter, groupId, members, subscriptions, reconciler);
+        this.targets = new TargetAssignment(
+                config, budget, clock, imageSupplier, recordWriter, groupId, members, subscriptions, reconciler);
     }
 
     public ConsumerGroupHeartbeatResponseData handleHeartbeat(
@@ -101,8 +111,7 @@ this.recordWriter = recordWriter;
         return new ConsumerGroupHeartbeatResponseData()
                 .setMemberId(member.getMemberId())
                 .setMemberEpoch(member.epoch)
-                .setHeartbeatIntervalMs(
-                        (int) config.heartbeatInterval().toMillis())
+                .setHeartbeatIntervalMs((int) config.heartbeatInterval().toMillis())
                 .setAssignment(sendsAssignment ? HeartbeatMessages.createAssignment(member.assigned.keySet()) : null);
     }
 
@@ -225,8 +234,11 @@ this.recordWriter = recordWriter;
     @Override
     public Optional<Set<String>> findSubscribedTopics() {
         Stream<String> assignedNames = targets.getTopicIds().stream()
- .map(imageSupplier.get()::getTopic).filter(Objects::nonNull).map(Topic::name);
- return Optional.of(Stream.concat(subscriptions.listTopicNames().stream(), assignedNames).collect(Collectors.toSet()));
+                .map(imageSupplier.get()::getTopic)
+                .filter(Objects::nonNull)
+                .map(Topic::name);
+        return Optional.of(Stream.concat(subscriptions.listTopicNames().stream(), assignedNames)
+                .collect(Collectors.toSet()));
     }
 
     /** A commit may overlap the heartbeat that raises the member's epoch, so an older epoch counts for partitions that it kept. */
@@ -323,10 +335,15 @@ this.recordWriter = recordWriter;
     }
 
     /** Checks the limits for a member that gives up {@code replaced}, or for a new member if that is null. */
-private SubscriptionIndex.Entry prepareSubscription(Subscription subscription, SubscriptionIndex.@Nullable Entry replaced) {
+    private SubscriptionIndex.Entry prepareSubscription(
+            Subscription subscription, SubscriptionIndex.@Nullable Entry replaced) {
         config.checkMemberBytes("subscription", SubscriptionIndex.estimateBytes(subscription));
         SubscriptionIndex.Entry entry = subscriptions.prepareEntry(subscription, replaced);
-        budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS, (replaced == null ? MEMBER_BYTES : 0) + subscriptions.estimateGrowthBytes(entry), Errors.GROUP_MAX_SIZE_REACHED);
+        budget.checkCapacity(
+                groupId,
+                StateBudget.Growth.MEMBERS,
+                (replaced == null ? MEMBER_BYTES : 0) + subscriptions.estimateGrowthBytes(entry),
+                Errors.GROUP_MAX_SIZE_REACHED);
         return entry;
     }
 
@@ -351,7 +368,8 @@ private SubscriptionIndex.Entry prepareSubscription(Subscription subscription, S
     }
 
     private ConsumerMember addMember(MemberIdentity identity, SubscriptionIndex.Entry entry) {
-        ConsumerMember member = new ConsumerMember(config, deadlines, recordWriter, groupId, identity, entry, this::removeMemberAndRebalance);
+        ConsumerMember member = new ConsumerMember(
+                config, deadlines, recordWriter, groupId, identity, entry, this::removeMemberAndRebalance);
         members.addMember(member);
         subscriptions.retainEntry(entry);
         budget.addMemberBytes(MEMBER_BYTES);

@@ -1,24 +1,19 @@
 package io.tierlog.coordinator.consumer;
 
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.OwnedPartition;
 import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.GroupConfig;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -50,15 +45,24 @@ final class ConsumerMember {
     final NavigableSet<PartitionId> unconfirmed = new TreeSet<>();
 
     ConsumerMember(
-            GroupConfig config, Deadlines deadlines, Consumer<GroupRecord> recordWriter,
+            GroupConfig config,
+            Deadlines deadlines,
+            Consumer<GroupRecord> recordWriter,
             String groupId,
             MemberIdentity identity,
             SubscriptionIndex.Entry subscriptionEntry,
             BiConsumer<ConsumerMember, String> expiryHandler) {
         this.identity = identity;
         this.subscriptionEntry = subscriptionEntry;
-        this.session = new MemberSession(config, deadlines, recordWriter, groupId, identity.memberId(), () -> expiryHandler.accept(this, "its session expired"));
-        this.revocation = deadlines.createDeadline(() -> expiryHandler.accept(this, "it exceeded its rebalance timeout"));
+        this.session = new MemberSession(
+                config,
+                deadlines,
+                recordWriter,
+                groupId,
+                identity.memberId(),
+                () -> expiryHandler.accept(this, "its session expired"));
+        this.revocation =
+                deadlines.createDeadline(() -> expiryHandler.accept(this, "it exceeded its rebalance timeout"));
     }
 
     String getMemberId() {
@@ -90,11 +94,13 @@ final class ConsumerMember {
                 acknowledgedEpoch,
                 listPartitions(assigned),
                 listPartitions(revoking),
-                List.copyOf(unconfirmed), List.copyOf(target));
+                List.copyOf(unconfirmed),
+                List.copyOf(target));
     }
 
     void restoreState(GroupRecord.ConsumerMemberChanged record) {
-        unconfirmed.clear(); unconfirmed.addAll(record.unconfirmedPartitions());
+        unconfirmed.clear();
+        unconfirmed.addAll(record.unconfirmedPartitions());
         rackId = record.rackId();
         rebalanceTimeoutMs = record.rebalanceTimeoutMs();
         epoch = record.memberEpoch();

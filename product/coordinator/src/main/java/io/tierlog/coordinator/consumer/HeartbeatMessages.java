@@ -1,19 +1,11 @@
 package io.tierlog.coordinator.consumer;
 
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import io.tierlog.coordinator.log.GroupRecord;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.assignor.Assignor;
 import io.tierlog.coordinator.log.GroupRecord.Subscription;
+import io.tierlog.coordinator.membership.MemberIds;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

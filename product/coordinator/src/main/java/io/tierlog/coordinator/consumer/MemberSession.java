@@ -1,15 +1,10 @@
 package io.tierlog.coordinator.consumer;
 
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.GroupConfig;
+import java.util.function.Consumer;
 
 /**
  * The session of a KIP-848 member. The time without a heartbeat is stored in steps, and the next coordinator continues
@@ -20,16 +15,22 @@ final class MemberSession {
     private static final int HEARTBEATS_PER_STEP = 3;
 
     private final GroupConfig config;
-private final Consumer<GroupRecord> recordWriter;
+    private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final String memberId;
     private final Runnable expiryHandler;
     private final Deadline stepDeadline;
     private long idleMs;
 
-    MemberSession(GroupConfig config, Deadlines deadlines, Consumer<GroupRecord> recordWriter, String groupId, String memberId, Runnable expiryHandler) {
+    MemberSession(
+            GroupConfig config,
+            Deadlines deadlines,
+            Consumer<GroupRecord> recordWriter,
+            String groupId,
+            String memberId,
+            Runnable expiryHandler) {
         this.config = config;
-this.recordWriter = recordWriter;
+        this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.memberId = memberId;
         this.expiryHandler = expiryHandler;
@@ -79,8 +80,7 @@ this.recordWriter = recordWriter;
     }
 
     private long getStepMs() {
-        return Math.min(
-                HEARTBEATS_PER_STEP * config.heartbeatInterval().toMillis(), getRemainingMs());
+        return Math.min(HEARTBEATS_PER_STEP * config.heartbeatInterval().toMillis(), getRemainingMs());
     }
 
     private long getRemainingMs() {

@@ -1,25 +1,23 @@
 package io.tierlog.coordinator.consumer;
 
-import java.util.Set;
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.assignor.Assignor;
 import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.MemberIndex;
 import io.tierlog.coordinator.membership.RequestOrigin;
+import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.metadata.MetadataImage;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The epochs and the target assignment of one {@link ConsumerGroup}. A change of the members, their subscriptions or the
@@ -29,10 +27,10 @@ final class TargetAssignment {
     private static final int PARTITION_BYTES = 192;
 
     private final GroupConfig config;
-private final StateBudget budget;
-private final Clock clock;
-private final Supplier<MetadataImage> imageSupplier;
-private final Consumer<GroupRecord> recordWriter;
+    private final StateBudget budget;
+    private final Clock clock;
+    private final Supplier<MetadataImage> imageSupplier;
+    private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final MemberIndex<ConsumerMember> members;
     private final SubscriptionIndex subscriptions;
@@ -44,16 +42,20 @@ private final Consumer<GroupRecord> recordWriter;
     private long changeTimeMs;
 
     TargetAssignment(
-            GroupConfig config, StateBudget budget, Clock clock, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter,
+            GroupConfig config,
+            StateBudget budget,
+            Clock clock,
+            Supplier<MetadataImage> imageSupplier,
+            Consumer<GroupRecord> recordWriter,
             String groupId,
             MemberIndex<ConsumerMember> members,
             SubscriptionIndex subscriptions,
             Reconciler reconciler) {
         this.config = config;
-this.budget = budget;
-this.clock = clock;
-this.imageSupplier = imageSupplier;
-this.recordWriter = recordWriter;
+        this.budget = budget;
+        this.clock = clock;
+        this.imageSupplier = imageSupplier;
+        this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.members = members;
         this.subscriptions = subscriptions;
@@ -75,8 +77,11 @@ this.recordWriter = recordWriter;
 
     @SuppressWarnings("ReferenceEquality") // Most heartbeats find the same map, and need not compare its entries.
     void updateTargets(RequestOrigin origin) {
-        SortedMap<UUID, Integer> currentCounts = subscriptions.resolvePartitionCounts(imageSupplier.get(), origin.topicFilter());
-        if (currentCounts == null) { return; }
+        SortedMap<UUID, Integer> currentCounts =
+                subscriptions.resolvePartitionCounts(imageSupplier.get(), origin.topicFilter());
+        if (currentCounts == null) {
+            return;
+        }
         if (currentCounts != partitionCounts) {
             boolean topicsChanged = !currentCounts.equals(partitionCounts);
             setPartitionCounts(currentCounts);
@@ -88,13 +93,15 @@ this.recordWriter = recordWriter;
         if (groupEpoch > assignmentEpoch
                 && (members.getCount() == 1 || clock.getMonotonicNanos() - nextAssignmentNanos >= 0)) {
             computeTargets();
-            nextAssignmentNanos = clock.getMonotonicNanos()
-                    + config.assignmentInterval().toNanos();
+            nextAssignmentNanos =
+                    clock.getMonotonicNanos() + config.assignmentInterval().toNanos();
         }
     }
 
     /** Returns the topics of the latest targets. */
-    Set<UUID> getTopicIds() { return partitionCounts.keySet(); }
+    Set<UUID> getTopicIds() {
+        return partitionCounts.keySet();
+    }
 
     void raiseGroupEpoch() {
         groupEpoch++;

@@ -3,10 +3,6 @@ package io.tierlog.coordinator.consumer;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.tierlog.common.RequestException;
-import io.tierlog.metadata.Topic;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 
 /** A regular-expression subscription, which RE2/J matches in linear time. Thread-safe. */
@@ -17,7 +13,6 @@ final class TopicPattern {
     /** The matcher recurses once for each instruction that consumes no character, and its time grows with their number. */
     private static final int MAX_INSTRUCTION_COUNT = 2500;
 
-
     /** RE2/J expands counted repetitions without a limit, so that nested ones could exhaust the heap. */
     private static final long MAX_EXPANDED_LENGTH = 100_000;
 
@@ -25,7 +20,6 @@ final class TopicPattern {
     private static final Pattern REPETITION = Pattern.compile("(\\)|\\\\E)?\\{0*(\\d{1,9})(?:,0*(\\d{0,9}))?\\}");
 
     private final Pattern pattern;
-    
 
     TopicPattern(String regex) {
         if (regex.length() > MAX_LENGTH || estimateExpandedLength(regex) > MAX_EXPANDED_LENGTH) {
@@ -38,21 +32,29 @@ final class TopicPattern {
             pattern = Pattern.compile(regex);
         } catch (PatternSyntaxException e) {
             throw new RequestException(
-                    Errors.INVALID_REGULAR_EXPRESSION, "regex=%s is invalid: %s".formatted(regex, e.getDescription())); }
+                    Errors.INVALID_REGULAR_EXPRESSION, "regex=%s is invalid: %s".formatted(regex, e.getDescription()));
+        }
         if (getInstructionCount() > MAX_INSTRUCTION_COUNT) {
-            throw new RequestException(Errors.INVALID_REGULAR_EXPRESSION,
+            throw new RequestException(
+                    Errors.INVALID_REGULAR_EXPRESSION,
                     "The regular expression compiles to instructionCount=%d, above the limit of %d; use fewer counted repetitions"
                             .formatted(getInstructionCount(), MAX_INSTRUCTION_COUNT));
         }
     }
 
-    int getInstructionCount() { return pattern.programSize(); }
+    int getInstructionCount() {
+        return pattern.programSize();
+    }
 
     /** Returns an upper bound of the heap that the compiled expression and its matcher take. */
-    long estimateBytes() { return (long) getInstructionCount() * INSTRUCTION_BYTES; }
+    long estimateBytes() {
+        return (long) getInstructionCount() * INSTRUCTION_BYTES;
+    }
 
     /** Returns whether {@code topicName} matches as a whole. */
-    boolean matchesName(String topicName) { return pattern.matches(topicName); }
+    boolean matchesName(String topicName) {
+        return pattern.matches(topicName);
+    }
 
     /** Returns an upper bound, which assumes that all repeated groups are nested. */
     private static double estimateExpandedLength(String regex) {

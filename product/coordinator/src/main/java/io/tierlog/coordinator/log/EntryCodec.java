@@ -1,12 +1,12 @@
 package io.tierlog.coordinator.log;
 
-import io.tierlog.metadata.codec.StoredNames;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.metadata.codec.StoredNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,7 +57,8 @@ final class EntryCodec {
 
     private static ObjectMapper createMapper() {
         SmileMapper.Builder builder = SmileMapper.builder()
-                .annotationIntrospector(new StoredNames()).enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+                .annotationIntrospector(new StoredNames())
+                .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
         for (Class<?> subtype : GroupRecord.class.getPermittedSubclasses()) {
             builder.registerSubtypes(new NamedType(subtype, StoredNames.getTypeName(subtype)));
         }

@@ -1,9 +1,9 @@
 package io.tierlog.coordinator.log;
 
-import io.tierlog.common.format.AddedField;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.AddedField;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -72,8 +72,8 @@ public sealed interface GroupRecord {
     record ConsumerMemberIdle(String groupId, String memberId, long idleMs) implements GroupRecord {}
 
     /** Version 1 has the field {@code revokingUnreported} instead of {@code unconfirmedPartitions}. */
-@JsonIgnoreProperties("revokingUnreported")
-record ConsumerMemberChanged(
+    @JsonIgnoreProperties("revokingUnreported")
+    record ConsumerMemberChanged(
             String groupId,
             MemberIdentity identity,
             @Nullable String rackId,

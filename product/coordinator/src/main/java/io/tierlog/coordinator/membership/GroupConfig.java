@@ -1,8 +1,8 @@
 package io.tierlog.coordinator.membership;
 
 import io.tierlog.common.RequestException;
-import org.apache.kafka.common.protocol.Errors;
 import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The timeouts and limits of groups.
@@ -33,9 +33,11 @@ public record GroupConfig(
     /** Limits group ids, member ids, instance ids, rack ids and protocol types. */
     public static final int MAX_ID_LENGTH = 1024;
 
-    public static GroupConfig createDefault() { return createDefault(Duration.ofDays(400)); }
+    public static GroupConfig createDefault() {
+        return createDefault(Duration.ofDays(400));
+    }
 
-public static GroupConfig createDefault(Duration offsetRetention) {
+    public static GroupConfig createDefault(Duration offsetRetention) {
         return new GroupConfig(
                 Duration.ofMillis(500),
                 Duration.ofSeconds(1),
@@ -43,7 +45,8 @@ public static GroupConfig createDefault(Duration offsetRetention) {
                 Duration.ofSeconds(1),
                 Duration.ofMinutes(30),
                 Duration.ofMillis(100),
-                offsetRetention, Duration.ofMinutes(10),
+                offsetRetention,
+                Duration.ofMinutes(10),
                 5_000,
                 1 << 20,
                 4096,
@@ -53,14 +56,19 @@ public static GroupConfig createDefault(Duration offsetRetention) {
     /** Throws unless a group of {@code memberCount} members can take another one. */
     public void checkMemberCount(String groupId, int memberCount) {
         if (memberCount >= maxMemberCount) {
-            throw new RequestException(Errors.GROUP_MAX_SIZE_REACHED, "groupId=%s has reached maxMemberCount=%d".formatted(groupId, maxMemberCount));
+            throw new RequestException(
+                    Errors.GROUP_MAX_SIZE_REACHED,
+                    "groupId=%s has reached maxMemberCount=%d".formatted(groupId, maxMemberCount));
         }
     }
 
     /** Throws if a member's subscription or assignment, which {@code description} names, is too large. */
     public void checkMemberBytes(String description, long sizeBytes) {
         if (sizeBytes > maxMemberBytes) {
-            throw new RequestException(Errors.INVALID_REQUEST, "The %s has sizeBytes=%d, above maxMemberBytes=%d".formatted(description, sizeBytes, maxMemberBytes));
+            throw new RequestException(
+                    Errors.INVALID_REQUEST,
+                    "The %s has sizeBytes=%d, above maxMemberBytes=%d"
+                            .formatted(description, sizeBytes, maxMemberBytes));
         }
     }
 }

@@ -85,7 +85,7 @@ public final class StateBudget {
     }
 
     private double getFreeBytes(Growth growth) {
-        long unusedBytes = maxBytes - offsetBytes.get() - memberBytes.get();
+        double unusedBytes = (double) maxBytes - offsetBytes.get() - memberBytes.get();
         return switch (growth) {
             case FIRST_OFFSETS -> Math.min(unusedBytes, maxBytes * FIRST_OFFSETS_FRACTION - offsetBytes.get());
             case FURTHER_OFFSETS -> maxBytes * FURTHER_OFFSETS_FRACTION - offsetBytes.get();

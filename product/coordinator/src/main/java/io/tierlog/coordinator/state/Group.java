@@ -1,24 +1,16 @@
 package io.tierlog.coordinator.state;
 
-import java.util.UUID;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
 import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.Membership;
+import io.tierlog.coordinator.membership.StateBudget;
 import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+import java.util.function.Consumer;
 
 /** One group: its committed offsets, and its members under whichever protocol they use. Owned by the shard. */
 final class Group {
@@ -52,7 +44,9 @@ final class Group {
     }
 
     /** Returns the offsets for reading; changes go through this class, which accounts for their size. */
-    OffsetTable getOffsets() { return offsets; }
+    OffsetTable getOffsets() {
+        return offsets;
+    }
 
     void applyCommit(GroupRecord.OffsetsCommitted record) {
         commitTimeMs = Math.max(commitTimeMs, record.clusterTimeMs());

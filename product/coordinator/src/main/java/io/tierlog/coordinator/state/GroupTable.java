@@ -1,29 +1,25 @@
 package io.tierlog.coordinator.state;
 
-import java.util.function.Function;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.classic.ClassicGroup;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
 import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.Membership;
+import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.metadata.MetadataImage;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,22 +33,32 @@ public final class GroupTable implements GroupCheckpointer.Source {
     private static final Logger LOG = LoggerFactory.getLogger(GroupTable.class);
 
     private final GroupConfig config;
- private final StateBudget budget;
- private final Supplier<MetadataImage> imageSupplier;
- private final Consumer<GroupRecord> recordWriter;
- private final Function<String, ClassicGroup> classicGroupFactory;
- private final Function<String, ConsumerGroup> consumerGroupFactory;
+    private final StateBudget budget;
+    private final Supplier<MetadataImage> imageSupplier;
+    private final Consumer<GroupRecord> recordWriter;
+    private final Function<String, ClassicGroup> classicGroupFactory;
+    private final Function<String, ConsumerGroup> consumerGroupFactory;
 
- /** Includes every topic for which a group has an offset. */
- private final Set<UUID> committedTopicIds = new HashSet<>();
+    /** Includes every topic for which a group has an offset. */
+    private final Set<UUID> committedTopicIds = new HashSet<>();
 
     private final SortedMap<String, Group> groups = new TreeMap<>();
     private @Nullable Map<String, UUID> knownTopicIds;
 
-    public GroupTable(GroupConfig config, StateBudget budget, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter,
- Function<String, ClassicGroup> classicGroupFactory, Function<String, ConsumerGroup> consumerGroupFactory) {
- this.config = config; this.budget = budget; this.imageSupplier = imageSupplier; this.recordWriter = recordWriter;
- this.classicGroupFactory = classicGroupFactory; this.consumerGroupFactory = consumerGroupFactory; }
+    public GroupTable(
+            GroupConfig config,
+            StateBudget budget,
+            Supplier<MetadataImage> imageSupplier,
+            Consumer<GroupRecord> recordWriter,
+            Function<String, ClassicGroup> classicGroupFactory,
+            Function<String, ConsumerGroup> consumerGroupFactory) {
+        this.config = config;
+        this.budget = budget;
+        this.imageSupplier = imageSupplier;
+        this.recordWriter = recordWriter;
+        this.classicGroupFactory = classicGroupFactory;
+        this.consumerGroupFactory = consumerGroupFactory;
+    }
 
     /** Applies a record during a load. The log may start with changes to a group whose complete state follows later. */
     public void replayRecord(GroupRecord record) {
@@ -85,18 +91,23 @@ public final class GroupTable implements GroupCheckpointer.Source {
     @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
     public void removeOffsetsOfDeletedTopics() {
         MetadataImage image = imageSupplier.get();
-        if (knownTopicIds == image.topicIdsByName()) { return; }
- knownTopicIds = image.topicIdsByName();
- Set<UUID> deletedTopicIds = committedTopicIds.stream().filter(topicId -> image.getTopic(topicId) == null).collect(Collectors.toSet());
- if (!deletedTopicIds.isEmpty()) {
- committedTopicIds.removeAll(deletedTopicIds);
- groups.values().forEach(group -> group.removeTopics(deletedTopicIds));
- }
+        if (knownTopicIds == image.topicIdsByName()) {
+            return;
+        }
+        knownTopicIds = image.topicIdsByName();
+        Set<UUID> deletedTopicIds = committedTopicIds.stream()
+                .filter(topicId -> image.getTopic(topicId) == null)
+                .collect(Collectors.toSet());
+        if (!deletedTopicIds.isEmpty()) {
+            committedTopicIds.removeAll(deletedTopicIds);
+            groups.values().forEach(group -> group.removeTopics(deletedTopicIds));
+        }
     }
 
     public void deleteExpiredGroups() {
         for (String groupId : groups.entrySet().stream()
-                .filter(entry -> entry.getValue().isExpired(config, imageSupplier.get().clusterTimeMs()))
+                .filter(entry ->
+                        entry.getValue().isExpired(config, imageSupplier.get().clusterTimeMs()))
                 .map(Map.Entry::getKey)
                 .toList()) {
             LOG.info("Deleting groupId={}, because it has had no member and no commit for its retention time", groupId);
@@ -116,20 +127,30 @@ public final class GroupTable implements GroupCheckpointer.Source {
     }
 
     void applyCommit(GroupRecord.OffsetsCommitted record) {
- obtainGroup(record.groupId()).applyCommit(record);
- record.offsets().forEach(offset -> committedTopicIds.add(offset.partitionId().topicId()));
- }
+        obtainGroup(record.groupId()).applyCommit(record);
+        record.offsets()
+                .forEach(offset -> committedTopicIds.add(offset.partitionId().topicId()));
+    }
 
- /** Returns a membership that is not part of this table yet. */
- ClassicGroup createClassicGroup(String groupId) { return classicGroupFactory.apply(groupId); }
+    /** Returns a membership that is not part of this table yet. */
+    ClassicGroup createClassicGroup(String groupId) {
+        return classicGroupFactory.apply(groupId);
+    }
 
- ConsumerGroup createConsumerGroup(String groupId) { return consumerGroupFactory.apply(groupId); }
+    ConsumerGroup createConsumerGroup(String groupId) {
+        return consumerGroupFactory.apply(groupId);
+    }
 
- /** Throws unless the group exists or the budget allows another one. */
- void checkGroupCapacity(String groupId) {
- if (!groups.containsKey(groupId)) {
- budget.checkCapacity(groupId, StateBudget.Growth.FURTHER_OFFSETS, Group.estimateEmptyBytes(groupId), Errors.GROUP_MAX_SIZE_REACHED);
- } }
+    /** Throws unless the group exists or the budget allows another one. */
+    void checkGroupCapacity(String groupId) {
+        if (!groups.containsKey(groupId)) {
+            budget.checkCapacity(
+                    groupId,
+                    StateBudget.Growth.FURTHER_OFFSETS,
+                    Group.estimateEmptyBytes(groupId),
+                    Errors.GROUP_MAX_SIZE_REACHED);
+        }
+    }
 
     @Nullable
     Group findGroup(String groupId) {
@@ -175,8 +196,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
         return obtainMembership(groupId, ConsumerGroup.class, consumerGroupFactory);
     }
 
-    private <M extends Membership> M obtainMembership(
-            String groupId, Class<M> type, Function<String, M> factory) {
+    private <M extends Membership> M obtainMembership(String groupId, Class<M> type, Function<String, M> factory) {
         Group group = obtainGroup(groupId);
         if (!type.isInstance(group.getMembership())) {
             group.replaceMembership(factory.apply(groupId));

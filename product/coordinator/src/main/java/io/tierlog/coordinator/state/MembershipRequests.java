@@ -1,14 +1,5 @@
 package io.tierlog.coordinator.state;
 
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import io.tierlog.coordinator.log.GroupRecord;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.classic.ClassicGroup;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
@@ -16,7 +7,6 @@ import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -105,7 +95,8 @@ public final class MembershipRequests {
                                     previous.getMemberCount(),
                                     previous.getType().toString().toLowerCase(Locale.ROOT)));
         }
-        table.checkGroupCapacity(groupId); M membership = factory.apply(groupId);
+        table.checkGroupCapacity(groupId);
+        M membership = factory.apply(groupId);
         R response = firstRequest.apply(membership);
         table.obtainGroup(groupId).replaceMembership(membership);
         membership.writeState();

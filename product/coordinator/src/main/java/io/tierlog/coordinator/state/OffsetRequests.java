@@ -1,23 +1,20 @@
 package io.tierlog.coordinator.state;
 
-import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.coordinator.membership.MemberIds;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
+import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -39,14 +36,26 @@ import org.jspecify.annotations.Nullable;
 /** Commits, reads and deletes offsets. They are kept by topic id, so a re-created topic inherits none. */
 public final class OffsetRequests {
     private final GroupTable table;
- private final GroupConfig config; private final StateBudget budget;
- private final Supplier<MetadataImage> imageSupplier; private final Consumer<GroupRecord> recordWriter;
+    private final GroupConfig config;
+    private final StateBudget budget;
+    private final Supplier<MetadataImage> imageSupplier;
+    private final Consumer<GroupRecord> recordWriter;
 
- public OffsetRequests(GroupTable table, GroupConfig config, StateBudget budget, Supplier<MetadataImage> imageSupplier, Consumer<GroupRecord> recordWriter) {
- this.table = table; this.config = config; this.budget = budget; this.imageSupplier = imageSupplier; this.recordWriter = recordWriter; }
+    public OffsetRequests(
+            GroupTable table,
+            GroupConfig config,
+            StateBudget budget,
+            Supplier<MetadataImage> imageSupplier,
+            Consumer<GroupRecord> recordWriter) {
+        this.table = table;
+        this.config = config;
+        this.budget = budget;
+        this.imageSupplier = imageSupplier;
+        this.recordWriter = recordWriter;
+    }
 
-    public OffsetCommitResponseData commitOffsets( OffsetCommitRequestData request) {
-        
+    public OffsetCommitResponseData commitOffsets(OffsetCommitRequestData request) {
+
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<CommittedOffset> offsets = new ArrayList<>();
         for (var requestTopic : request.topics()) {
@@ -91,7 +100,7 @@ public final class OffsetRequests {
         return response;
     }
 
-    public OffsetFetchResponseGroup fetchOffsets( OffsetFetchRequestGroup request) {
+    public OffsetFetchResponseGroup fetchOffsets(OffsetFetchRequestGroup request) {
         MetadataImage image = imageSupplier.get();
         Group group = table.findGroup(request.groupId());
         if (request.memberId() != null
@@ -128,7 +137,7 @@ public final class OffsetRequests {
         return response;
     }
 
-    public OffsetDeleteResponseData deleteOffsets( OffsetDeleteRequestData request) {
+    public OffsetDeleteResponseData deleteOffsets(OffsetDeleteRequestData request) {
         Group group = table.requireGroup(request.groupId());
         Set<String> subscribedTopics = group.getMembership()
                 .findSubscribedTopics()
@@ -167,7 +176,7 @@ public final class OffsetRequests {
         return usesTopicId(topicId) ? image.getTopic(TopicIds.convertFromKafkaId(topicId)) : image.getTopic(name);
     }
 
-    private void validateCommit( OffsetCommitRequestData request, List<CommittedOffset> offsets) {
+    private void validateCommit(OffsetCommitRequestData request, List<CommittedOffset> offsets) {
         Group group = table.findGroup(request.groupId());
         // Administrators and consumers without a subscription commit without a generation, and only while there is no
         // member.
@@ -182,13 +191,22 @@ public final class OffsetRequests {
                     Errors.UNKNOWN_MEMBER_ID, "groupId=%s does not exist".formatted(request.groupId()));
         }
         OffsetTable current = group == null ? new OffsetTable() : group.getOffsets();
- budget.checkCapacity(request.groupId(), current.isEmpty() ? StateBudget.Growth.FIRST_OFFSETS : StateBudget.Growth.FURTHER_OFFSETS,
- current.estimateGrowthBytes(offsets) + (group == null ? Group.estimateEmptyBytes(request.groupId()) : 0), Errors.INVALID_COMMIT_OFFSET_SIZE);
+        budget.checkCapacity(
+                request.groupId(),
+                current.isEmpty() ? StateBudget.Growth.FIRST_OFFSETS : StateBudget.Growth.FURTHER_OFFSETS,
+                current.estimateGrowthBytes(offsets)
+                        + (group == null ? Group.estimateEmptyBytes(request.groupId()) : 0),
+                Errors.INVALID_COMMIT_OFFSET_SIZE);
     }
 
     private static List<OffsetFetchRequestTopics> listCommittedTopics(@Nullable Group group, MetadataImage image) {
         List<OffsetFetchRequestTopics> topics = new ArrayList<>();
-        TopicIds.groupByTopic(group == null ? List.of() : group.getOffsets().listOffsets().stream().map(CommittedOffset::partitionId).toList())
+        TopicIds.groupByTopic(
+                        group == null
+                                ? List.of()
+                                : group.getOffsets().listOffsets().stream()
+                                        .map(CommittedOffset::partitionId)
+                                        .toList())
                 .forEach((topicId, indexes) -> {
                     Topic topic = image.getTopic(topicId);
                     if (topic != null) {

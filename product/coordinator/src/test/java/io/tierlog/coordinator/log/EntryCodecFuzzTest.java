@@ -42,7 +42,8 @@ class EntryCodecFuzzTest {
                     2,
                     1,
                     List.of(new GroupRecord.OwnedPartition(PARTITION, 1)),
-                    List.of(), List.of(PARTITION),
+                    List.of(),
+                    List.of(PARTITION),
                     List.of(PARTITION)));
 
     @Test

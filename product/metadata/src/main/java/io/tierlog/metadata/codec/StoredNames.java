@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class StoredNames extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
 
-    
-
     public static String getTypeName(Class<?> type) {
         JsonTypeName name = type.getAnnotation(JsonTypeName.class);
         return name == null ? type.getSimpleName() : name.value();

@@ -4,6 +4,7 @@ import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.config.SecurityConfig;
+import io.tierlog.common.config.TypedInput;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
@@ -34,8 +35,8 @@ public record NodeSecurity(
     }
 
     public static ClusterSecret readSecretFile(Path file) {
-        return new ClusterSecret(
-                new String(PrivateFiles.readFile("cluster.secret.file", file), StandardCharsets.UTF_8));
+        return new ClusterSecret(TypedInput.removeByteOrderMark(
+                new String(PrivateFiles.readFile("cluster.secret.file", file), StandardCharsets.UTF_8)));
     }
 
     /** Throws {@link ConfigException} if the node would accept unauthenticated connections from other machines by accident. */

@@ -80,8 +80,12 @@ final class BrokerSettings {
                 ConfigDef.Type.LONG,
                 config.scrub().interval().toMillis(),
                 true);
-        addSetting("offsets.retention.ms", ConfigDef.Type.LONG, config.offsetsRetention().toMillis(), true);
-addSetting("shard.count", ConfigDef.Type.INT, config.shardCount(), true);
+        addSetting(
+                "offsets.retention.ms",
+                ConfigDef.Type.LONG,
+                config.offsetsRetention().toMillis(),
+                true);
+        addSetting("shard.count", ConfigDef.Type.INT, config.shardCount(), true);
         addSetting(
                 "producer.id.expiration.ms",
                 ConfigDef.Type.LONG,
