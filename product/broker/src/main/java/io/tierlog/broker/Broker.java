@@ -19,6 +19,7 @@ import io.tierlog.storage.LocalStorage;
 import io.tierlog.storage.LogStore;
 import io.tierlog.tiering.BrokerTiering;
 import io.tierlog.tiering.ShardTiering;
+import io.tierlog.tiering.health.IdentifiedBucket;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class Broker {
     private final NodeEnvironment environment;
     private final LocalStorage storage;
     private final MetadataClient metadataClient;
+    private final IdentifiedBucket bucket;
     private final BrokerTiering tiering;
     private final Worker diskReader;
     private final RetainedCopies retainedCopies;
@@ -79,7 +81,8 @@ public final class Broker {
                         config.shardCount()),
                 this::distributeImage,
                 this::distributeAssignments);
-        this.tiering = new BrokerTiering(environment, config.tiering(), objectStore, metadataClient, storage);
+        this.bucket = new IdentifiedBucket(objectStore, environment.fatalErrorHandler());
+        this.tiering = new BrokerTiering(environment, config.tiering(), bucket, metadataClient, storage);
         this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
         this.retainedCopies = new RetainedCopies(
                 environment.disk(),
@@ -214,6 +217,7 @@ public final class Broker {
 
     private void distributeImage(MetadataImage image, long brokerEpoch) {
         latestImage = image;
+        bucket.applyImage(image);
         if (registered) {
             logServices.forEach(
                     service -> service.getEventLoop().execute(() -> service.applyImage(image, brokerEpoch)));

@@ -20,7 +20,10 @@ import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,7 +122,7 @@ final class ActiveController implements BucketJobs.Host {
         return bucketJobs == null
                 ? null
                 : new ControllerMessage.Active(
-                        getImage().clusterId(), getImage().generation(), term);
+                        getImage().clusterId(), getImage().generation(), term, bucketJobs.getFailure());
     }
 
     boolean hasProposed(LogEntry entry) {
@@ -192,9 +195,7 @@ final class ActiveController implements BucketJobs.Host {
                 session.sendMessage(new ControllerMessage.Result(
                         requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
             }
-            case BrokerMessage.Request request ->
-                proposeInSession(
-                        session, selectPriority(request.request()), entry -> decideRequest(entry, session, request));
+            case BrokerMessage.Request request -> handleRequest(session, request);
             case BrokerMessage.Hello _ -> session.close(false);
         }
     }
@@ -237,6 +238,25 @@ final class ActiveController implements BucketJobs.Host {
         int generation = getImage().generation();
         return applied.generation() > generation
                 || (applied.generation() == generation && !owner.getState().containsEntry(applied));
+    }
+
+    private void handleRequest(BrokerSession session, BrokerMessage.Request request) {
+        CompletableFuture<Void> preparation = Objects.requireNonNull(bucketJobs).prepareRequest(request.request());
+        if (preparation == null) {
+            proposeRequest(session, request);
+        } else {
+            loop.handleCompletion(
+                    preparation,
+                    _ -> proposeRequest(session, request),
+                    error -> session.sendMessage(new ControllerMessage.Rejection(
+                            request.requestId(),
+                            Errors.KAFKA_STORAGE_ERROR.code(),
+                            "The active controller cannot use the store: " + error.getMessage())));
+        }
+    }
+
+    private void proposeRequest(BrokerSession session, BrokerMessage.Request request) {
+        proposeInSession(session, selectPriority(request.request()), entry -> decideRequest(entry, session, request));
     }
 
     private void proposeInSession(BrokerSession session, Priority priority, ProposalQueue.Proposal proposal) {

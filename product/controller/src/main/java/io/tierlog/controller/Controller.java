@@ -38,6 +38,7 @@ public final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long CONNECTION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final int WAIT_LOG_STATUS_COUNT = 10;
     private static final Duration LEADERSHIP_RESTART_DELAY = Duration.ofMillis(20);
 
     private final NodeEnvironment environment;
@@ -57,6 +58,7 @@ public final class Controller {
     private @Nullable ActiveController activeController;
     private long leaderTerm = ConsensusLog.NOT_LEADER;
     private long lastStatusNanos;
+    private int waitingStatusCount;
 
     public Controller(NodeEnvironment environment, ControllerConfig config, ConsensusLog log, ObjectStore store) {
         this.loop = environment.threads().createEventLoop("controller");
@@ -121,9 +123,20 @@ public final class Controller {
                     .filter(connection -> nowNanos - connection.lastFrameNanos > CONNECTION_TIMEOUT_NANOS)
                     .forEach(BrokerConnection::closeConnection);
             broadcastStatus();
+            logWaitReason();
         }
         if (activeController != null) {
             activeController.handleTick();
+        }
+    }
+
+    private void logWaitReason() {
+        String reason = log.findWaitReason();
+        waitingStatusCount = reason == null ? 0 : waitingStatusCount + 1;
+        if (reason != null && waitingStatusCount % WAIT_LOG_STATUS_COUNT == 0) {
+            LOG.warn(
+                    "This controller is in no quorum: {}. Check that the others run, and that the controllers setting of each has the present addresses",
+                    reason);
         }
     }
 
@@ -158,7 +171,7 @@ public final class Controller {
 
     private ControllerMessage getStatus() {
         ControllerMessage announcement = activeController == null ? null : activeController.getAnnouncement();
-        return announcement == null ? new ControllerMessage.Standby(haltReason) : announcement;
+        return announcement == null ? new ControllerMessage.Standby(haltReason, log.findWaitReason()) : announcement;
     }
 
     private void broadcastStatus() {

@@ -118,6 +118,10 @@ public final class ControllerProcess implements AutoCloseable {
         if (haltReason != null) {
             return Optional.of("the controller has halted, because " + haltReason);
         }
+        String waitReason = log.findWaitReason();
+        if (waitReason != null) {
+            return Optional.of("the controller is in no quorum: " + waitReason);
+        }
         MemberReport.Role role = log.createReport().role();
         return log.hasCaughtUp() && (role == MemberReport.Role.LEADER || role == MemberReport.Role.FOLLOWER)
                 ? Optional.empty()

@@ -71,10 +71,16 @@ final class ControllerLink implements ConnectionHandler {
     }
 
     ControllerStatus describeController() {
-        if (status instanceof ControllerMessage.Standby(String haltReason)) {
-            return new ControllerStatus(address, haltReason == null ? State.STANDBY : State.HALTED, haltReason);
+
+        if (status instanceof ControllerMessage.Standby(String haltReason, String waitReason)) {
+            return haltReason != null
+                    ? new ControllerStatus(address, State.HALTED, haltReason, null)
+                    : new ControllerStatus(
+                            address, waitReason == null ? State.STANDBY : State.WAITING, null, waitReason);
         }
-        return new ControllerStatus(address, status == null ? State.UNREACHABLE : State.ACTIVE, null);
+        return status instanceof ControllerMessage.Active active
+                ? new ControllerStatus(address, State.ACTIVE, null, active.bucketFailure())
+                : new ControllerStatus(address, State.UNREACHABLE, null, null);
     }
 
     void connect() {

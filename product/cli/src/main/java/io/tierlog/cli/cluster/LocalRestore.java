@@ -25,7 +25,6 @@ public final class LocalRestore {
     private final ClusterLayout layout;
     private final Consumer<String> messageSink;
 
-    /** Fails unless every broker and controller is stopped and every controller is erased. */
     public LocalRestore(Path path, Consumer<String> messageSink) throws IOException {
         if (!ClusterDirectory.containsCluster(path)) {
             throw new CommandException(path + " holds no cluster");
@@ -33,6 +32,10 @@ public final class LocalRestore {
         this.directory = new ClusterDirectory(path);
         this.layout = directory.readLayout();
         this.messageSink = messageSink;
+    }
+
+    /** Fails unless every broker and controller is stopped and every controller is erased. */
+    public void requireErasedCluster() {
         for (NodeName name : layout.listNodes()) {
             NodeDirectory node = directory.getNode(name);
             if (name.kind() != NodeName.Kind.STORE && node.isRunning()) {

@@ -74,7 +74,23 @@ public final class ClusterFlusher {
                             clusterFailure,
                             describePendingPartitions()));
         }
+        // A restore finds segments by itself, but only those of the partitions that a snapshot has.
+        if (!Polling.waitUntil(
+                Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())), this::confirmSnapshot)) {
+            throw new CommandException(
+                    "The records are uploaded, but the controllers did not confirm a metadata snapshot in the bucket within %d s, so a restore may lack recent topics%s"
+                            .formatted(timeout.toSeconds(), clusterFailure));
+        }
         return requiredPartitions.size();
+    }
+
+    private boolean confirmSnapshot() {
+        try {
+            return client.sendRequest(new OperatorRequest.ConfirmSnapshot());
+        } catch (IOException | RequestException failure) {
+            clusterFailure = ": " + FailureMessages.describeFailure(failure);
+            return false;
+        }
     }
 
     /** Sends one request to each leader of a pending partition, and returns whether none remains. */

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
         description = {
             "Rebuild the controllers' metadata from the bucket, after every controller has lost its data.",
             "Stop all nodes, run it for one controller with an empty data directory, then start all nodes; the other"
-                    + " controllers start empty and join. It ends the old cluster for good. Object deletion stays off"
+                    + " controllers start empty and join. It is refused while a controller of the cluster runs. Object deletion stays off"
                     + " until 'tierlog enable-deletion'."
         })
 public final class RestoreCommand extends BaseCommand {
@@ -48,11 +48,19 @@ public final class RestoreCommand extends BaseCommand {
     @Nullable
     UUID clusterId;
 
+    @Option(
+            names = "--dry-run",
+            description = "Only read the bucket, and report what a restore would find. Safe while the cluster runs.")
+    boolean dryRun;
+
     @Override
     protected void runCommand() throws IOException, InterruptedException {
         checkUsage(configFile == null || clusterPath == null, "--config and --directory cannot be given together");
         Path localPath = clusterPath != null ? clusterPath : findEnclosingCluster();
         LocalRestore localRestore = localPath == null ? null : new LocalRestore(localPath, this::printMessage);
+        if (localRestore != null && !dryRun) {
+            localRestore.requireErasedCluster();
+        }
         NodeConfig config = localRestore != null
                 ? localRestore.loadConfig(configFile)
                 : NodeConfig.load(configFile, System.getenv());
@@ -62,7 +70,9 @@ public final class RestoreCommand extends BaseCommand {
         RestoreReport report;
         try (ObjectStore store =
                 localRestore != null ? localRestore.openStore(config) : S3ObjectStore.create(config, new Metrics())) {
-            report = ClusterRestorer.restoreController(config, store, clusterId);
+            report = dryRun
+                    ? ClusterRestorer.rehearseRestore(store, clusterId)
+                    : ClusterRestorer.restoreController(config, store, clusterId);
         }
         printResult(report, formatReport(report, config));
     }
@@ -75,29 +85,34 @@ public final class RestoreCommand extends BaseCommand {
         return path != null && ClusterDirectory.containsCluster(path) ? path : null;
     }
 
-    private static String formatReport(RestoreReport report, NodeConfig config) {
+    private String formatReport(RestoreReport report, NodeConfig config) {
         List<String> lines = new ArrayList<>();
-        lines.add("Restored cluster %s as generation %d into controller %d"
-                .formatted(report.clusterId(), report.generation(), config.nodeId()));
+        lines.add("%s cluster %s as generation %d into controller %d"
+                .formatted(
+                        dryRun ? "Nothing was changed. A restore would restore" : "Restored",
+                        report.clusterId(),
+                        report.generation(),
+                        config.nodeId()));
         lines.add("%d topics with %d partitions, from the snapshot of %s and %d later segments"
                 .formatted(
                         report.topicCount(),
                         report.partitionCount(),
                         Instant.ofEpochMilli(report.snapshotTimeMs()),
                         report.adoptedSegmentCount()));
-        report.damageByKey()
-                .forEach((key, reason) ->
-                        lines.add("Warning: %s is damaged and was not used: %s".formatted(key, reason)));
+        report.damageByKey().forEach((key, reason) -> lines.add("Warning: %s is damaged: %s".formatted(key, reason)));
         if (report.unreachableSegmentCount() > 0) {
-            lines.add("Warning: %d segments follow a missing one and were not used"
-                    .formatted(report.unreachableSegmentCount()));
+            lines.add(
+                    "Warning: %d segments are at or above a missing or unreadable one. They are kept, and join the history unless a replica uploads their offsets again"
+                            .formatted(report.unreachableSegmentCount()));
         }
         if (report.foreignObjectCount() > 0) {
             lines.add("Warning: %d segments belong to partitions that the snapshot lacks"
                     .formatted(report.foreignObjectCount()));
         }
+        if (dryRun) {
+            return String.join("\n", lines);
+        }
         lines.add("""
-
                 Next:
                 1. Start this controller, the other controllers with empty data directories, and the brokers.
                 2. Run 'tierlog status'. A partition without a surviving replica is read-only until 'tierlog partition recover'.

@@ -81,6 +81,9 @@ final class Verification {
                 sizeBytes,
                 damage,
                 gaps,
+                listBucket
+                        ? sendRequest(0, new OperatorRequest.VerifySnapshots()).damage()
+                        : List.of(),
                 listing.stream().mapToLong(BucketReport::objectCount).sum(),
                 listing.stream().mapToLong(BucketReport::queuedObjectCount).sum(),
                 listing.stream()

@@ -3,12 +3,13 @@ package io.tierlog.cli.recovery;
 import io.tierlog.common.Units;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
+import io.tierlog.tiering.verify.SnapshotReport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of {@code verify}. The last four components are empty if the bucket was not listed.
+ * The result of {@code verify}. The last five components are empty if the bucket was not listed.
  *
  * @param sizeBytes the size, as produced, of the batches that were read
  * @param queuedObjectCount the objects that wait for their deletion
@@ -19,6 +20,7 @@ record VerificationResult(
         long sizeBytes,
         List<DamageEntry> damage,
         List<GapEntry> gaps,
+        List<SnapshotReport.Damage> snapshotDamage,
         long objectCount,
         long queuedObjectCount,
         List<String> unknownObjects,
@@ -45,6 +47,8 @@ record VerificationResult(
                         entry.endOffset(),
                         entry.key() == null ? "" : " in " + entry.key(),
                         entry.message())));
+        snapshotDamage.forEach(entry ->
+                lines.add("%s metadata snapshot %s: %s".formatted(entry.kind(), entry.key(), entry.message())));
         gaps.forEach(gap -> lines.add("Gap in %s-%d: 'partition recover' skipped the offsets [%d, %d)"
                 .formatted(gap.topic(), gap.partition(), gap.startOffset(), gap.endOffset())));
         unknownObjects.forEach(

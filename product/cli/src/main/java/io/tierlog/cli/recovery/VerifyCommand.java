@@ -28,7 +28,7 @@ public final class VerifyCommand extends ClientCommand {
     @Option(
             names = "--topic",
             paramLabel = "NAME",
-            description = "Verify only this topic, and skip the listing of the bucket.")
+            description = "Verify only this topic, and skip the metadata snapshots and the listing of the bucket.")
     @Nullable
     String topic;
 
@@ -55,6 +55,10 @@ public final class VerifyCommand extends ClientCommand {
         if (!result.damage().isEmpty()) {
             throw new CommandException("The remote history is damaged or unreadable in %d offset ranges"
                     .formatted(result.damage().size()));
+        }
+        if (!result.snapshotDamage().isEmpty()) {
+            throw new CommandException(
+                    "A metadata snapshot that a restore would use is damaged or unreadable. The active controller replaces it; see 'tierlog status' if this lasts");
         }
     }
 }

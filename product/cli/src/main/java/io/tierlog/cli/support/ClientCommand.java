@@ -1,10 +1,8 @@
 package io.tierlog.cli.support;
 
-import io.tierlog.common.RequestException;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.runtime.security.ClientSettings;
 import io.tierlog.server.operator.OperatorClient;
-import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -73,12 +71,12 @@ public abstract class ClientCommand extends BaseCommand {
 
     /** Fails at once if no broker answers; the stock client alone would retry until its timeout and not say why. */
     protected final Admin createAdmin() throws IOException {
-        OperatorClient client = createOperatorClient();
-        try {
-            client.sendRequest(new OperatorRequest.DescribeCluster());
-        } catch (RequestException _) {
-            // A broker accepted the connection. The command's own requests may need fewer permissions.
-        }
-        return Admin.create(createClientProperties());
+
+        Map<String, Object> properties = createClientProperties();
+        // The stock client starts with a random server, and would spend its timeout on one that hangs.
+        properties.put(
+                CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
+                createOperatorClient().findResponsiveServer());
+        return Admin.create(properties);
     }
 }

@@ -111,7 +111,8 @@ class ClusterStatusTest {
                 List.of(new ControllerStatus(
                         new Endpoint("127.0.0.1", 9242),
                         controllerReachable ? ControllerStatus.State.ACTIVE : ControllerStatus.State.HALTED,
-                        controllerReachable ? null : "its log is old")),
+                        controllerReachable ? null : "its log is old",
+                        null)),
                 List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status)),
                 List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions))));
         return ClusterStatus.joinDescriptions(

@@ -1,17 +1,24 @@
 package io.tierlog.controller.bucket;
 
 import io.tierlog.common.Backoff;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.decision.AbortedUploads;
 import io.tierlog.metadata.decision.EntryBuilder;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The active controller's work on the bucket: snapshots and deletions. Owned by the loop of one leadership. */
 public final class BucketJobs {
@@ -35,6 +42,10 @@ public final class BucketJobs {
 
     private final SnapshotPublisher publisher;
     private final DeletionJob deletionJob;
+    private final BucketMonitor monitor;
+    private final AbortedUploadSearch abortedUploadSearch;
+    private final GenerationCheck generationCheck;
+    private final Host host;
 
     /** Creates the jobs; {@code loop} drops its tasks when the leadership ends, which stops them. */
     public BucketJobs(
@@ -45,7 +56,8 @@ public final class BucketJobs {
             ObjectStore store,
             BucketMetrics metrics,
             Host host) {
-        GenerationCheck generationCheck = new GenerationCheck(loop, store, host);
+        this.host = host;
+        this.generationCheck = new GenerationCheck(loop, store, host, environment.generateId());
         Supplier<Backoff> backoffFactory =
                 () -> new Backoff(Duration.ofMillis(250), Duration.ofSeconds(5), environment.random());
         this.publisher = new SnapshotPublisher(
@@ -60,11 +72,42 @@ public final class BucketJobs {
                 generationCheck,
                 backoffFactory,
                 publisher::getPublishedIndex);
+        this.monitor = new BucketMonitor(loop, worker, store, generationCheck, publisher);
+        this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
 
     public void start() {
-        publisher.publishSnapshot();
+        publisher.start();
         deletionJob.runBatch();
+        monitor.start();
+    }
+
+    /** Returns why this controller cannot use the bucket at present, or null. */
+    public @Nullable String getFailure() {
+        return publisher.getFailure() != null ? publisher.getFailure() : monitor.getFailure();
+    }
+
+    /**
+     * Starts the work on the bucket that must precede the decision of {@code request}, and returns null if there is none.
+     * The future completes on the loop.
+     */
+    public @Nullable CompletableFuture<Void> prepareRequest(ControllerRequest<?> request) {
+        return switch (request) {
+            case ControllerRequest.ConfirmSnapshot _ -> publisher.awaitRequiredChanges();
+            case ControllerRequest.RecoverPartition recover -> searchAbortedUploads(recover.partitionId());
+            default -> null;
+        };
+    }
+
+    private @Nullable CompletableFuture<Void> searchAbortedUploads(PartitionId partitionId) {
+        List<OpenUpload> uploads = AbortedUploads.listWithheldUploads(host.getImage(), partitionId);
+        if (uploads.isEmpty()) {
+            return null;
+        }
+        // In another bucket every object would seem to be absent.
+        CompletableFuture<MetadataListing> check = new CompletableFuture<>();
+        generationCheck.checkGeneration(check::complete, check::completeExceptionally);
+        return check.thenCompose(_ -> abortedUploadSearch.keepCompleteObjects(partitionId, uploads));
     }
 
     /** Notes the records of a committed entry. */

@@ -5,6 +5,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.decision.AbortedUploads;
 import io.tierlog.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Executes the deletion queue of the metadata log, one batch at a time. A deletion runs only when a snapshot in the
- * bucket records it and the generation has just been checked, and it leaves the queue only after it has succeeded.
+ * Executes the deletion queue of the metadata log, one batch at a time. A deletion runs only when two snapshots in
+ * the bucket record it and the generation has just been checked, and it leaves the queue only after it has succeeded.
  *
  * <p>An aborted key stays in the queue until its final deletion. The sweeps before that are not recorded; a new leader
  * repeats them.
@@ -99,7 +100,8 @@ final class DeletionJob {
                         config.gracePeriod().toMillis(),
                         config.abortedSweepDelays().getFirst().toMillis(),
                         publishedIndexSupplier.getAsLong(),
-                        config.deletionBatchSize() + retries.size() + completedSweepCounts.size())
+                        config.deletionBatchSize() + retries.size() + completedSweepCounts.size(),
+                        deletion -> AbortedUploads.isWithheld(image, deletion))
                 .stream()
                 .filter(deletion -> isFinal(deletion, image.clusterTimeMs())
                         || countDueSweeps(deletion, image.clusterTimeMs())

@@ -2,31 +2,46 @@ package io.tierlog.controller.bucket;
 
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.objectformat.MetadataListing;
+import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Stops a quorum from changing the bucket after a restore has replaced it, or after it has lost entries. */
+/**
+ * Stops a controller from changing a bucket that is not the cluster's, or the cluster's after a restore has replaced this
+ * quorum or after the quorum has lost entries. Owned by the loop of one leadership.
+ */
 final class GenerationCheck {
     private final EventLoop loop;
     private final MetadataBucket bucket;
     private final BucketJobs.Host host;
+    private final UUID proposedBucketId;
+    private boolean markerSeen;
 
-    GenerationCheck(EventLoop loop, ObjectStore store, BucketJobs.Host host) {
+    /** {@code proposedBucketId} is a new id, which is used if the image has none. */
+    GenerationCheck(EventLoop loop, ObjectStore store, BucketJobs.Host host, UUID proposedBucketId) {
         this.loop = loop;
         this.bucket = new MetadataBucket(store);
         this.host = host;
+        this.proposedBucketId = proposedBucketId;
     }
 
     /**
-     * Lists the cluster's metadata, and passes the listing on unless it shows that this quorum has been replaced by a
-     * restore or has lost entries; in these cases the controller halts.
+     * Lists the cluster's metadata, and passes the listing on if the bucket is the cluster's. If it shows that this quorum
+     * has been replaced by a restore or has lost entries, the controller halts.
      */
-    void checkGeneration(Consumer<MetadataBucket.ClusterListing> onCurrent, Consumer<Throwable> onFailure) {
+    void checkGeneration(Consumer<MetadataListing> onCurrent, Consumer<Throwable> onFailure) {
+        // A listing that began before the marker was committed can lack it.
+        UUID bucketId = host.getImage().bucketId();
         loop.handleCompletion(
                 bucket.listCluster(host.getImage().clusterId()),
                 listing -> {
                     MetadataImage image = host.getImage();
-                    MetadataBucket.SnapshotId newest = listing.snapshots().isEmpty()
+                    SnapshotId newest = listing.snapshots().isEmpty()
                             ? null
                             : listing.snapshots().getLast();
                     if (listing.generation() > image.generation()) {
@@ -41,10 +56,41 @@ final class GenerationCheck {
                                 "the bucket holds a snapshot at index=%d, and the metadata log ends at index=%d. The controllers have lost committed metadata: start them from their current disks, or run 'tierlog restore'"
                                         .formatted(
                                                 newest.index(), image.position().index())));
-                    } else {
+                    } else if (bucketId != null && listing.bucketIds().contains(bucketId)) {
+                        markerSeen = true;
                         onCurrent.accept(listing);
+                    } else {
+                        writeMarker(bucketId, listing, () -> checkGeneration(onCurrent, onFailure), onFailure);
                     }
                 },
                 onFailure);
+    }
+
+    /** Marks the bucket for a new generation, or writes a marker again that was deleted during this leadership. */
+    private void writeMarker(
+            @Nullable UUID bucketId, MetadataListing listing, Runnable onCommit, Consumer<Throwable> onFailure) {
+        MetadataImage image = host.getImage();
+        if (bucketId != null && !markerSeen) {
+            onFailure.accept(new IOException(MetadataListing.describeMissingMarker(image.clusterId(), bucketId)));
+        } else if (bucketId == null && !hasClusterHistory(listing, image)) {
+            onFailure.accept(new IOException(
+                    "store.bucket is not the bucket of clusterId=%s: it lacks the metadata of generation=%d. Check store.bucket and store.endpoint"
+                            .formatted(image.clusterId(), image.generation())));
+        } else {
+            UUID markerId = Objects.requireNonNullElse(bucketId, proposedBucketId);
+            loop.handleCompletion(
+                    bucket.putEmptyObject(MetadataListing.formatMarkerKey(image.clusterId(), markerId)),
+                    _ -> host.proposeDecision(entry -> entry.identifyBucket(markerId), onCommit),
+                    onFailure);
+        }
+    }
+
+    /** A restored cluster has its claim in the bucket, and one that uploaded segments with 0.1.0 has snapshots. */
+    private static boolean hasClusterHistory(MetadataListing listing, MetadataImage image) {
+        return listing.generation() == image.generation()
+                && (!listing.snapshots().isEmpty()
+                        || image.topics().values().stream()
+                                .flatMap(topic -> topic.partitions().stream())
+                                .allMatch(partition -> partition.remoteLog().endOffset() == 0));
     }
 }

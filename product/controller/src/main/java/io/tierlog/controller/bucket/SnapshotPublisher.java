@@ -1,18 +1,27 @@
 package io.tierlog.controller.bucket;
 
 import io.tierlog.common.Backoff;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.common.io.Worker;
-import io.tierlog.controller.bucket.MetadataBucket.SnapshotId;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.objectformat.MetadataListing;
+import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies the image to the bucket, one snapshot at a time, and prunes older ones. The pause between two snapshots depends
  * on what has changed, and grows with their size, which bounds the bandwidth.
+ *
+ * <p>A change is published once two snapshots have it and both have been read back. Only then does it authorize a
+ * deletion or a write above a gap, so a restore can use the older one if the newer one is damaged.
  */
 final class SnapshotPublisher {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotPublisher.class);
@@ -36,6 +48,7 @@ final class SnapshotPublisher {
         IMMEDIATE
     }
 
+    private static final Duration ENTRY_POLL_INTERVAL = Duration.ofMillis(50);
     private static final long RETENTION_BYTES_PER_SECOND = 1 << 20;
     private static final long IMMEDIATE_BYTES_PER_SECOND = 20 << 20;
 
@@ -48,13 +61,25 @@ final class SnapshotPublisher {
     private final GenerationCheck generationCheck;
     private final Worker worker;
     private final Backoff backoff;
+    /** That of the changes which no snapshot has. */
     private Urgency urgency = Urgency.NONE;
+
+    /** That of the changes which only the newest snapshot has; periodic ones need no second. */
+    private Urgency repeatUrgency = Urgency.NONE;
+
     private @Nullable Timer timer;
 
     /** Whether a snapshot is in progress or waits for its retry. */
     private boolean publishing;
 
-    private long publishedIndex = MetadataPosition.NONE.index();
+    /** The latest snapshots of this leadership that have been read back, oldest first. */
+    private final Deque<SnapshotId> verifiedSnapshots = new ArrayDeque<>();
+
+    /** The index of the last change that a flush waits for. */
+    private long requiredIndex;
+
+    private final NavigableMap<Long, CompletableFuture<Void>> waitersByIndex = new TreeMap<>();
+    private @Nullable String failure;
     private long lastSeenNextDeletionId;
     private long lastSizeBytes;
     private long lastPublishNanos;
@@ -80,9 +105,49 @@ final class SnapshotPublisher {
         this.backoff = backoff;
     }
 
-    /** Returns the index of the newest snapshot that this leadership has written. */
+    void start() {
+        requiredIndex = host.getImage().position().index();
+        urgency = Urgency.IMMEDIATE;
+        publishSnapshot();
+    }
+
+    /** Returns the index up to which this leadership has published the metadata; below every queued deletion's if none. */
     long getPublishedIndex() {
-        return publishedIndex;
+        return verifiedSnapshots.size() < MetadataListing.REDUNDANT_SNAPSHOT_COUNT
+                ? Long.MIN_VALUE
+                : verifiedSnapshots.getFirst().index();
+    }
+
+    List<SnapshotId> getVerifiedSnapshots() {
+        return List.copyOf(verifiedSnapshots);
+    }
+
+    long getLastSizeBytes() {
+        return lastSizeBytes;
+    }
+
+    /** Returns why the last snapshot failed, or null. */
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    /** Completes once the changes so far that a restore needs are published, and fails if a snapshot fails before. */
+    CompletableFuture<Void> awaitRequiredChanges() {
+        if (getPublishedIndex() >= requiredIndex) {
+            return CompletableFuture.allOf();
+        }
+        return failure != null
+                ? CompletableFuture.failedFuture(new IOException(failure))
+                : waitersByIndex.computeIfAbsent(requiredIndex, _ -> new CompletableFuture<>());
+    }
+
+    /** Publishes the metadata again, because a snapshot that was read back has {@code damage} now. */
+    void replaceSnapshots(Throwable damage) {
+        LOG.error("A metadata snapshot in the bucket is damaged or missing, and is replaced: {}", damage.toString());
+        metrics.failureCount().increment();
+        verifiedSnapshots.clear();
+        raiseUrgency(Urgency.IMMEDIATE);
     }
 
     void handleRecords(List<MetadataRecord> records) {
@@ -92,44 +157,84 @@ final class SnapshotPublisher {
         for (MetadataRecord record : records) {
             newUrgency = Collections.max(List.of(newUrgency, classifyRecord(record)));
         }
+        if (newUrgency == Urgency.IMMEDIATE) {
+            requiredIndex = host.getImage().position().index();
+        }
+        raiseUrgency(newUrgency);
+    }
+
+    private void raiseUrgency(Urgency newUrgency) {
         if (newUrgency.compareTo(urgency) > 0) {
             urgency = newUrgency;
             scheduleSnapshot();
         }
     }
 
-    void publishSnapshot() {
+    private void publishSnapshot() {
+        if (!verifiedSnapshots.isEmpty()
+                && verifiedSnapshots.getLast().index()
+                        == host.getImage().position().index()) {
+            // The second snapshot needs another key, so it waits for the next entry, at the latest that of the cluster
+            // time.
+            timer = loop.schedule(ENTRY_POLL_INTERVAL, this::publishSnapshot);
+            return;
+        }
         publishing = true;
         generationCheck.checkGeneration(this::writeSnapshot, this::retrySnapshot);
     }
 
-    private void writeSnapshot(MetadataBucket.ClusterListing listing) {
+    private void writeSnapshot(MetadataListing listing) {
         MetadataImage image = host.getImage();
         SnapshotId id = SnapshotId.fromImage(image);
+        Urgency writtenUrgency = urgency;
         urgency = Urgency.NONE;
         lastSeenNextDeletionId = image.deletionQueue().nextDeletionId();
         loop.handleCompletion(
-                worker.submit(() -> MetadataBucket.encodeSnapshot(image))
-                        .thenCompose(content -> store.putObject(id.formatKey(), ByteBuffer.wrap(content))
-                                .thenApply(_ -> content.length)),
+                worker.submit(() -> SnapshotId.encodeSnapshot(image))
+                        .thenCompose(content -> writeAndReadBack(id.formatKey(), content)),
                 sizeBytes -> {
                     metrics.snapshotCount().increment();
-                    publishedIndex = id.index();
                     lastSizeBytes = sizeBytes;
                     lastPublishNanos = clock.getMonotonicNanos();
+                    failure = null;
                     backoff.reset();
-                    if (!image.unpublishedGaps().isEmpty()) {
-                        host.proposeDecision(entry -> entry.confirmSnapshot(id.index()), () -> {});
-                    }
+                    repeatUrgency = writtenUrgency == Urgency.PERIODIC ? Urgency.NONE : writtenUrgency;
+                    recordVerifiedSnapshot(id);
                     pruneSnapshots(listing, id);
                     publishing = false;
                     scheduleSnapshot();
                 },
-                this::retrySnapshot);
+                error -> {
+                    raiseUrgency(writtenUrgency);
+                    retrySnapshot(error);
+                });
+    }
+
+    private CompletableFuture<Integer> writeAndReadBack(String key, byte[] content) {
+        return store.putObject(key, ByteBuffer.wrap(content))
+                .thenCompose(_ -> store.getObject(key))
+                .thenCompose(storedContent -> Arrays.equals(storedContent, content)
+                        ? CompletableFuture.completedFuture(content.length)
+                        : CompletableFuture.failedFuture(new CorruptDataException(
+                                "The store returns other bytes than were written to key=" + key)));
+    }
+
+    private void recordVerifiedSnapshot(SnapshotId id) {
+        verifiedSnapshots.addLast(id);
+        if (verifiedSnapshots.size() > MetadataListing.REDUNDANT_SNAPSHOT_COUNT) {
+            verifiedSnapshots.removeFirst();
+        }
+        long publishedIndex = getPublishedIndex();
+        if (host.getImage().unpublishedGaps().values().stream().anyMatch(gap -> gap.index() <= publishedIndex)) {
+            host.proposeDecision(entry -> entry.confirmSnapshot(publishedIndex), () -> {});
+        }
+        while (!waitersByIndex.isEmpty() && waitersByIndex.firstKey() <= publishedIndex) {
+            waitersByIndex.pollFirstEntry().getValue().complete(null);
+        }
     }
 
     /** Deletes the oldest snapshots. The next snapshot repeats a deletion that fails. */
-    private void pruneSnapshots(MetadataBucket.ClusterListing listing, SnapshotId newest) {
+    private void pruneSnapshots(MetadataListing listing, SnapshotId newest) {
         List<SnapshotId> older =
                 listing.snapshots().stream().filter(id -> !id.equals(newest)).toList();
         int obsoleteCount =
@@ -145,20 +250,24 @@ final class SnapshotPublisher {
     private void retrySnapshot(Throwable error) {
         metrics.failureCount().increment();
         LOG.warn("Cannot copy the metadata snapshot to the bucket; retrying: {}", error.toString());
+        failure = "Cannot write the metadata snapshot: " + error.getMessage();
+        List.copyOf(waitersByIndex.values()).forEach(waiter -> waiter.completeExceptionally(new IOException(failure)));
+        waitersByIndex.clear();
         loop.schedule(backoff.computeNextDelay(), this::publishSnapshot);
     }
 
     private void scheduleSnapshot() {
-        if (publishing || urgency == Urgency.NONE) {
+        Urgency dueUrgency = Collections.max(List.of(urgency, repeatUrgency));
+        if (publishing || dueUrgency == Urgency.NONE) {
             return;
         }
         if (timer != null) {
             timer.cancel();
         }
         long pauseMs = config.snapshotInterval().toMillis();
-        if (urgency == Urgency.IMMEDIATE) {
+        if (dueUrgency == Urgency.IMMEDIATE) {
             pauseMs = Math.min(pauseMs, 100 + 1000 * lastSizeBytes / IMMEDIATE_BYTES_PER_SECOND);
-        } else if (urgency == Urgency.RETENTION) {
+        } else if (dueUrgency == Urgency.RETENTION) {
             pauseMs = Math.min(pauseMs, 1000 + 1000 * lastSizeBytes / RETENTION_BYTES_PER_SECOND);
         }
         long elapsedNanos = clock.getMonotonicNanos() - lastPublishNanos;
@@ -175,6 +284,7 @@ final class SnapshotPublisher {
                     MetadataRecord.SegmentCommitted _,
                     MetadataRecord.PageCommitted _,
                     MetadataRecord.GapPublished _,
+                    MetadataRecord.OffsetsReserved _,
                     MetadataRecord.CommittedLogsAdvanced _,
                     MetadataRecord.DeletionsConfirmed _ -> Urgency.PERIODIC;
             // A restore takes the replicas that may hold the tail from the snapshot.

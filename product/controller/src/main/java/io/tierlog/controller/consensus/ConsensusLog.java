@@ -51,4 +51,9 @@ public interface ConsensusLog {
      * this controller, or exceptionally if the outcome is unknown.
      */
     CompletableFuture<Boolean> appendEntry(byte[] entry);
+
+    /** Returns why this controller neither leads nor follows a leader, or null. It does not block. */
+    default @Nullable String findWaitReason() {
+        return null;
+    }
 }

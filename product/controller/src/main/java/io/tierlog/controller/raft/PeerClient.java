@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -27,6 +28,9 @@ final class PeerClient {
     private final Duration reportTimeout;
     private final Map<Endpoint, PeerConnection> connections = new HashMap<>();
     private long nextCallId;
+
+    /** Where each peer id has last answered a request for its report. */
+    private final Map<String, Endpoint> observedAddresses = new ConcurrentHashMap<>();
 
     PeerClient(NodeEnvironment environment, EventLoop loop, Duration reportTimeout) {
         this.reportTimeout = reportTimeout;
@@ -45,6 +49,11 @@ final class PeerClient {
                 .report();
     }
 
+    /** Returns {@code member} with its present address. The log keeps the one that it had when it was added. */
+    QuorumMember resolveAddress(QuorumMember member) {
+        return new QuorumMember(member.peerId(), observedAddresses.getOrDefault(member.peerId(), member.raftAddress()));
+    }
+
     /** Asks all {@code addresses} in parallel, and returns the reports of those that answer. */
     Map<Endpoint, MemberReport> fetchReports(Collection<Endpoint> addresses) throws InterruptedIOException {
         Map<Endpoint, CompletableFuture<PeerMessage>> calls = new LinkedHashMap<>();
@@ -54,6 +63,7 @@ final class PeerClient {
         for (Map.Entry<Endpoint, CompletableFuture<PeerMessage>> call : calls.entrySet()) {
             if (awaitMessage(call.getValue(), reportTimeout) instanceof PeerMessage.Report(MemberReport report)) {
                 reports.put(call.getKey(), report);
+                observedAddresses.put(report.peerId(), call.getKey());
             }
         }
         return reports;

@@ -43,6 +43,11 @@ public final class QuorumClient {
                 controllers.stream().map(QuorumMember::toRaftAddress).toList();
     }
 
+    /** Returns the reports of those of the given controllers that answer. */
+    public Collection<MemberReport> fetchReports() throws IOException {
+        return client.fetchReports(seedAddresses).values();
+    }
+
     /** Returns the voters and the other controllers that answer, in node id order. */
     public List<MemberStatus> describeQuorum() throws IOException {
         Map<Endpoint, MemberReport> reports = client.fetchReports(seedAddresses);

@@ -5,6 +5,7 @@ import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.consensus.ConsensusLog;
+import io.tierlog.controller.consensus.ConsensusLog.StateMachine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -81,6 +82,14 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         return currentMember == null
                 ? CompletableFuture.failedFuture(new IOException("This controller is not a member of the quorum"))
                 : currentMember.appendEntry(entry);
+    }
+
+    @Override
+    public @Nullable String findWaitReason() {
+        RatisMember currentMember = supervisor.getMember();
+        return currentMember == null
+                ? "it has no metadata log, and waits for a leader"
+                : currentMember.findWaitReason();
     }
 
     /** Returns whether this controller votes without restrictions: it has everything that was committed before its start. */

@@ -51,6 +51,8 @@ final class RatisMember implements AutoCloseable {
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
 
     private final int nodeId;
+    private final QuorumMember self;
+    private final PeerClient client;
     private final RaftDirectory.Identity identity;
     private final ConsensusLog.StateMachine stateMachine;
     private final VoteGate gate = new VoteGate();
@@ -75,8 +77,9 @@ final class RatisMember implements AutoCloseable {
         this.nodeId = config.nodeId();
         this.identity = identity;
         this.stateMachine = stateMachine;
-        this.transport = new RatisTransport(
-                new QuorumMember(identity.peerId(), config.getOwnAddress()), client, gate, stateMachine::getLineage);
+        this.self = new QuorumMember(identity.peerId(), config.getOwnAddress());
+        this.client = client;
+        this.transport = new RatisTransport(self, config.raftAddresses(), client, gate, stateMachine::getLineage);
         RaftDirectory directory = new RaftDirectory(environment.disk(), config.dataDirectory());
         RaftProperties properties = createProperties(config, directory.getLogDirectory());
         Parameters parameters = new Parameters();
@@ -140,6 +143,17 @@ final class RatisMember implements AutoCloseable {
         long term = info.getCurrentTerm();
         // The only member of a quorum elects itself without an RPC, so the gate is checked here too.
         return gate.isOpen() && info.isLeaderReady() && info.getCurrentTerm() == term ? term : ConsensusLog.NOT_LEADER;
+    }
+
+    /** See {@link ConsensusLog#findWaitReason}. */
+    @Nullable
+    String findWaitReason() {
+        return switch (getRole(division.getRaftConf())) {
+            case GATED -> "it waits at the vote gate for the reports of the other controllers";
+            case JOINING, UNFORMATTED -> "it waits for a leader to add it to the quorum";
+            case LEADER, FOLLOWER, CANDIDATE ->
+                division.getInfo().getLeaderId() == null ? "the quorum has no leader that reaches it" : null;
+        };
     }
 
     MemberReport createReport() {
@@ -247,9 +261,10 @@ final class RatisMember implements AutoCloseable {
         return members.stream().map(QuorumMember::toRaftPeer).toList();
     }
 
-    private static List<QuorumMember> toMembers(Collection<RaftPeer> peers) {
+    private List<QuorumMember> toMembers(Collection<RaftPeer> peers) {
         return peers.stream()
                 .map(QuorumMember::fromRaftPeer)
+                .map(member -> member.peerId().equals(self.peerId()) ? self : client.resolveAddress(member))
                 .sorted(Comparator.comparingInt(QuorumMember::getNodeId))
                 .toList();
     }

@@ -10,6 +10,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -45,6 +46,7 @@ final class RatisTransport implements RaftServerRpc {
     private static final Duration RETRY_PERIOD = Duration.ofSeconds(3);
 
     private final QuorumMember self;
+    private final Map<Integer, Endpoint> configuredAddresses;
     private final PeerClient client;
     private final VoteGate gate;
     private final Supplier<String> lineageSupplier;
@@ -53,8 +55,14 @@ final class RatisTransport implements RaftServerRpc {
     /** Per follower: the leader term, and the highest index that the follower has acknowledged in it. */
     private final Map<String, MetadataPosition> acknowledgedPositions = new ConcurrentHashMap<>();
 
-    RatisTransport(QuorumMember self, PeerClient client, VoteGate gate, Supplier<String> lineageSupplier) {
+    RatisTransport(
+            QuorumMember self,
+            Map<Integer, Endpoint> configuredAddresses,
+            PeerClient client,
+            VoteGate gate,
+            Supplier<String> lineageSupplier) {
         this.self = self;
+        this.configuredAddresses = configuredAddresses;
         this.client = client;
         this.gate = gate;
         this.lineageSupplier = lineageSupplier;
@@ -261,6 +269,17 @@ final class RatisTransport implements RaftServerRpc {
             throw new PeerCallException("No address is known for peerId=" + peerId);
         }
         RaftCall call = new RaftCall(method, peerId, lineageSupplier.get(), request.toByteArray());
-        return client.callPeer(address, call, RaftReply.class, timeout).reply();
+        QuorumMember peer = client.resolveAddress(new QuorumMember(peerId, address));
+        try {
+            return client.callPeer(peer.raftAddress(), call, RaftReply.class, timeout)
+                    .reply();
+        } catch (PeerCallException e) {
+            Endpoint configuredAddress = configuredAddresses.get(peer.getNodeId());
+            if (configuredAddress != null && !configuredAddress.equals(peer.raftAddress())) {
+                // If the peer has moved there, its report redirects the next call.
+                client.fetchReports(List.of(configuredAddress));
+            }
+            throw e;
+        }
     }
 }

@@ -2,21 +2,26 @@ package io.tierlog.controller.restore;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.controller.ControllerProcess;
 import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.decision.Restoration;
+import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Rebuilds the metadata of a cluster from its bucket alone. Blocking. It writes nothing but the generation claim. */
+/** Rebuilds the metadata of a cluster from its bucket alone. Blocking. It writes nothing but a probe and the generation claim. */
 public final class ClusterRestorer {
     /** The first image of the new generation, and how it came about. */
     public record Result(MetadataImage image, RestoreReport report) {}
@@ -25,12 +30,15 @@ public final class ClusterRestorer {
 
     /**
      * Makes the unused data directory of the controller {@code config} the only member of the restored quorum. The other
-     * controllers start with empty directories and join it.
+     * controllers start with empty directories and join it. It is refused while the cluster is running.
      */
     public static RestoreReport restoreController(NodeConfig config, ObjectStore store, @Nullable UUID clusterId)
             throws IOException, InterruptedException {
         ControllerProcess.requireUnusedDirectory(config);
-        Result result = restoreImage(store, clusterId);
+        UUID selectedId = selectCluster(new MetadataBucket(store), clusterId);
+        RunningClusterCheck.requireStoppedControllers(config, selectedId);
+        RunningClusterCheck.requireUnansweredProbe(store, selectedId);
+        Result result = restoreImage(store, selectedId);
         ControllerProcess.formatFromImage(config, result.image());
         return result.report();
     }
@@ -43,17 +51,54 @@ public final class ClusterRestorer {
     public static Result restoreImage(ObjectStore store, @Nullable UUID clusterId)
             throws IOException, InterruptedException {
         MetadataBucket bucket = new MetadataBucket(store);
-        UUID selectedId = selectCluster(RetryingStore.retryCall(bucket::listClusterIds), clusterId);
-        // A claim cannot be undone, so a snapshot that cannot be used must be noticed before it.
-        RetryingStore.retryCall(() -> bucket.loadNewestSnapshot(selectedId));
-        int generation = RetryingStore.retryCall(() -> bucket.claimGeneration(selectedId));
-        MetadataImage snapshot = RetryingStore.retryCall(() -> bucket.loadNewestSnapshot(selectedId));
-        SegmentSearch.Findings findings = new SegmentSearch(store, snapshot).findSegments();
-        MetadataImage image = Restoration.createFirstImage(snapshot, generation, findings.segments());
-        return new Result(image, createReport(snapshot, image, findings));
+
+        UUID selectedId = selectCluster(bucket, clusterId);
+        // A claim cannot be undone, so snapshots that cannot be used must be noticed before it.
+        loadSnapshot(bucket, selectedId, new TreeMap<>());
+        return buildImage(store, selectedId, RetryingStore.retryCall(() -> bucket.claimGeneration(selectedId)));
     }
 
-    private static UUID selectCluster(List<UUID> clusterIds, @Nullable UUID requestedId) throws IOException {
+    /** Returns what a restore would find now. It only reads, so the cluster may be running. */
+    public static RestoreReport rehearseRestore(ObjectStore store, @Nullable UUID clusterId)
+            throws IOException, InterruptedException {
+        MetadataBucket bucket = new MetadataBucket(store);
+        UUID selectedId = selectCluster(bucket, clusterId);
+        int generation =
+                RetryingStore.retryCall(() -> bucket.listCluster(selectedId)).generation() + 1;
+        return buildImage(store, selectedId, generation).report();
+    }
+
+    private static Result buildImage(ObjectStore store, UUID clusterId, int generation)
+            throws IOException, InterruptedException {
+        SortedMap<String, String> damageByKey = new TreeMap<>();
+        MetadataImage snapshot = loadSnapshot(new MetadataBucket(store), clusterId, damageByKey);
+        SegmentSearch.Findings findings = new SegmentSearch(store, snapshot).findSegments();
+        damageByKey.putAll(findings.damageByKey());
+        MetadataImage image = Restoration.createFirstImage(snapshot, generation, findings.segments());
+        return new Result(image, createReport(snapshot, image, findings, damageByKey));
+    }
+
+    /** Loads the newest usable snapshot that is intact, and adds the newer one to {@code damageByKey}. */
+    private static MetadataImage loadSnapshot(MetadataBucket bucket, UUID clusterId, Map<String, String> damageByKey)
+            throws IOException, InterruptedException {
+        for (SnapshotId id :
+                RetryingStore.retryCall(() -> bucket.listCluster(clusterId)).listUsableSnapshots()) {
+            try {
+                return RetryingStore.retryCall(() -> bucket.loadSnapshot(id));
+            } catch (CorruptDataException e) {
+                damageByKey.put(id.formatKey(), String.valueOf(e.getMessage()));
+            }
+        }
+        throw new IOException(
+                damageByKey.isEmpty()
+                        ? "The bucket holds no metadata snapshot of clusterId=" + clusterId
+                        : "The newest metadata snapshots are damaged: %s. Put the originals back, or delete them to use an older snapshot, which may refer to deleted objects"
+                                .formatted(damageByKey));
+    }
+
+    private static UUID selectCluster(MetadataBucket bucket, @Nullable UUID requestedId)
+            throws IOException, InterruptedException {
+        List<UUID> clusterIds = RetryingStore.retryCall(bucket::listClusterIds);
         if (clusterIds.isEmpty()) {
             throw new IOException(
                     "The bucket holds no metadata snapshot under the prefix " + MetadataBucket.KEY_PREFIX);
@@ -70,20 +115,23 @@ public final class ClusterRestorer {
     }
 
     private static RestoreReport createReport(
-            MetadataImage snapshot, MetadataImage image, SegmentSearch.Findings findings) {
+            MetadataImage snapshot,
+            MetadataImage image,
+            SegmentSearch.Findings findings,
+            SortedMap<String, String> damageByKey) {
         long adoptedCount = 0;
         long unreachableCount = 0;
         for (Map.Entry<PartitionId, List<RemoteSegment>> found :
                 findings.segments().entrySet()) {
-            RemoteLog snapshotLog = Objects.requireNonNull(snapshot.getPartition(found.getKey()))
-                    .remoteLog();
-            RemoteLog restoredLog =
-                    Objects.requireNonNull(image.getPartition(found.getKey())).remoteLog();
-            adoptedCount +=
-                    restoredLog.segments().size() - snapshotLog.segments().size();
-            unreachableCount += found.getValue().stream()
-                    .filter(segment -> segment.startOffset() >= restoredLog.endOffset())
-                    .count();
+
+            Partition snapshotPartition = snapshot.getPartition(found.getKey());
+            if (snapshotPartition != null) {
+                RemoteLog restoredLog = Objects.requireNonNull(image.getPartition(found.getKey()))
+                        .remoteLog();
+                adoptedCount += restoredLog.segments().size()
+                        - snapshotPartition.remoteLog().segments().size();
+                unreachableCount += restoredLog.detachedSegments().size();
+            }
         }
         return new RestoreReport(
                 image.clusterId(),
@@ -96,6 +144,6 @@ public final class ClusterRestorer {
                 adoptedCount,
                 unreachableCount,
                 findings.foreignObjectCount(),
-                findings.damageByKey());
+                damageByKey);
     }
 }

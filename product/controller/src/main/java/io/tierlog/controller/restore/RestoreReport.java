@@ -7,9 +7,10 @@ import java.util.UUID;
  * What a restore found.
  *
  * @param adoptedSegmentCount the segments that were uploaded after the snapshot and extend a chain
- * @param unreachableSegmentCount the intact segments above a hole in their partition's chain, which stay unused
+ * @param unreachableSegmentCount the segments at or above a hole in their partition's chain, which join it later unless
+ *     a replica uploads their offsets again
  * @param foreignObjectCount the segments of partitions that the snapshot lacks, such as those created after it
- * @param damageByKey the segments uploaded after the snapshot that failed verification, with the reason
+ * @param damageByKey a newer snapshot, and the segments uploaded after the snapshot, that failed verification, with the reason
  */
 public record RestoreReport(
         UUID clusterId,

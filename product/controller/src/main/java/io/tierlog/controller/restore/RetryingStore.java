@@ -1,13 +1,13 @@
 package io.tierlog.controller.restore;
 
-import io.netty.buffer.Unpooled;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.controller.bucket.StoreReader;
 import io.tierlog.objectformat.ObjectReader;
+import io.tierlog.objectformat.ObjectReader.ResponseDecoder;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -58,37 +58,22 @@ final class RetryingStore implements ObjectReader {
 
     @Override
     public <T> CompletableFuture<T> readRange(String key, long position, int length, ResponseDecoder<T> decoder) {
-        return readBytes(
-                () -> {
-                    byte[] bytes = new byte[length];
-                    return store.getRange(key, position, ByteBuffer.wrap(bytes)).thenApply(_ -> bytes);
-                },
-                decoder);
+        return retryRead(() -> new StoreReader(store).readRange(key, position, length, decoder));
     }
 
     @Override
     public <T> CompletableFuture<T> readObject(String key, ResponseDecoder<T> decoder) {
-        return readBytes(() -> store.getObject(key), decoder);
+        return retryRead(() -> new StoreReader(store).readObject(key, decoder));
     }
 
-    private static <T> CompletableFuture<T> readBytes(
-            Supplier<CompletableFuture<byte[]>> call, ResponseDecoder<T> decoder) {
+    private static <T> CompletableFuture<T> retryRead(Supplier<CompletableFuture<T>> read) {
         try {
-            return CompletableFuture.completedFuture(
-                    retryCall(() -> call.get().thenApply(bytes -> decodeBytes(bytes, decoder))));
+            return CompletableFuture.completedFuture(retryCall(read));
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    private static <T> T decodeBytes(byte[] bytes, ResponseDecoder<T> decoder) {
-        try {
-            return decoder.decodeResponse(Unpooled.wrappedBuffer(bytes));
-        } catch (IOException e) {
-            throw new CompletionException(e);
         }
     }
 }

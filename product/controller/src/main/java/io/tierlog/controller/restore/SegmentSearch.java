@@ -1,6 +1,5 @@
 package io.tierlog.controller.restore;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
@@ -10,6 +9,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.BlockCodec;
+import io.tierlog.objectformat.FooterSearch;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectformat.SegmentCheck;
 import io.tierlog.objectformat.SegmentFooter;
@@ -18,6 +18,7 @@ import io.tierlog.objectstore.ObjectStore.ObjectPage;
 import io.tierlog.objectstore.ObjectStore.ObjectSummary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Finds and verifies the segment objects that were uploaded after a snapshot. Blocking. */
@@ -39,6 +41,7 @@ final class SegmentSearch {
     /**
      * What the bucket holds beyond the snapshot.
      *
+     * @param segments also the damaged ones, and those of partitions that the snapshot lacks
      * @param damageByKey the objects that failed verification, with the reason
      * @param foreignObjectCount the segments of partitions that the snapshot neither has nor has queued for deletion
      */
@@ -75,6 +78,7 @@ final class SegmentSearch {
         } catch (ExecutionException e) {
             throw new IOException("Cannot search the bucket for segments: " + e.getMessage(), e);
         }
+        segments.forEach(this::removeReplacedDamage);
         return new Findings(segments, damageByKey, foreignObjectCount.sum());
     }
 
@@ -95,15 +99,18 @@ final class SegmentSearch {
         if (parsed == null || parsed.upload().kind() != OpenUpload.Kind.SEGMENT) {
             return;
         }
+
         Partition partition = snapshot.getPartition(parsed.partitionId());
+        if (partition == null && deletedPartitions.contains(parsed.partitionId())) {
+            return;
+        }
         if (partition == null) {
-            foreignObjectCount.add(deletedPartitions.contains(parsed.partitionId()) ? 0 : 1);
-        } else if (parsed.upload().startOffset() >= partition.remoteLog().endOffset() && !isAborted(parsed.upload())) {
-            try {
-                addSegment(parsed.partitionId(), verifyObject(object));
-            } catch (CorruptDataException e) {
-                damageByKey.put(object.key(), String.valueOf(e.getMessage()));
-            }
+            foreignObjectCount.increment();
+        }
+        if (partition == null
+                || (parsed.upload().startOffset() >= partition.remoteLog().endOffset()
+                        && !isAborted(parsed.upload()))) {
+            addSegment(parsed.partitionId(), verifyObject(object, parsed.upload()));
         }
     }
 
@@ -112,35 +119,35 @@ final class SegmentSearch {
         return snapshot.deletionQueue().abortedObjectIds().contains(upload.objectId());
     }
 
-    private RemoteSegment verifyObject(ObjectSummary object) throws IOException, InterruptedException {
-        String key = object.key();
-        if (object.sizeBytes() < SegmentFooter.TRAILER_BYTES) {
-            throw new CorruptDataException("The object has only sizeBytes=" + object.sizeBytes());
+    /** Returns the entry of the object, also if it is damaged; without a readable footer, that is an empty placeholder. */
+    private RemoteSegment verifyObject(ObjectSummary object, OpenUpload upload)
+            throws IOException, InterruptedException {
+        RemoteSegment entry = RemoteSegment.createPlaceholder(upload, upload.startOffset(), 0, -1);
+        try {
+            SegmentFooter footer =
+                    RetryingStore.awaitResult(FooterSearch.readFooter(store, object.key(), object.sizeBytes()));
+            entry = footer.createEntry(0);
+            RetryingStore.awaitResult(SegmentCheck.checkContents(store, codec, footer));
+        } catch (CorruptDataException e) {
+            damageByKey.put(object.key(), String.valueOf(e.getMessage()));
         }
-        int footerBytes = RetryingStore.awaitResult(store.readRange(
-                key, object.sizeBytes() - SegmentFooter.TRAILER_BYTES, SegmentFooter.TRAILER_BYTES, response -> {
-                    int sizeBytes = response.getInt(0);
-                    if (sizeBytes <= 0 || sizeBytes > Math.min(object.sizeBytes(), SegmentFooter.MAX_BLOCK_BYTES)) {
-                        throw new CorruptDataException("footerSizeBytes=%d is impossible with sizeBytes=%d"
-                                .formatted(sizeBytes, object.sizeBytes()));
-                    }
-                    return sizeBytes;
-                }));
-        SegmentFooter footer = RetryingStore.awaitResult(store.readRange(
-                key,
-                object.sizeBytes() - footerBytes,
-                footerBytes,
-                response -> SegmentFooter.decodeFooter(ByteBufUtil.getBytes(response), key)));
-        RemoteSegment entry = footer.createEntry(0);
-        if (entry.objectSizeBytes() != object.sizeBytes()) {
-            throw new CorruptDataException(
-                    "The object has sizeBytes=%d, expected %d".formatted(object.sizeBytes(), entry.objectSizeBytes()));
-        }
-        RetryingStore.awaitResult(SegmentCheck.checkContents(store, codec, footer));
         return entry;
     }
 
     private synchronized void addSegment(PartitionId partitionId, RemoteSegment entry) {
         segments.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(entry);
+    }
+
+    /** Removes the damaged objects of which the bucket has an intact copy, from a repeated upload. */
+    private void removeReplacedDamage(PartitionId partitionId, List<RemoteSegment> entries) {
+        Predicate<RemoteSegment> isDamaged =
+                entry -> damageByKey.containsKey(ObjectKeys.formatSegmentKey(snapshot.clusterId(), partitionId, entry));
+        Set<Long> intactOffsets = entries.stream()
+                .filter(isDamaged.negate())
+                .map(RemoteSegment::startOffset)
+                .collect(Collectors.toSet());
+        entries.removeIf(isDamaged.and(entry -> intactOffsets.contains(entry.startOffset())));
+        // The listings run in parallel, so the order of arrival differs between runs.
+        entries.sort(Comparator.comparing(RemoteSegment::segmentId));
     }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -47,7 +48,7 @@ class RatisTransportTest {
                 });
         VoteGate gate = new VoteGate();
         gate.applyReports(List.of());
-        new RatisTransport(SELF, null, gate, () -> "")
+        new RatisTransport(SELF, Map.of(), null, gate, () -> "")
                 .handleCall(
                         new PeerMessage.RaftCall(
                                 PeerMessage.RaftMethod.APPEND_ENTRIES,

@@ -9,10 +9,14 @@ public sealed interface ControllerMessage {
     MessageCodec<ControllerMessage> CODEC = new MessageCodec<>(ControllerMessage.class);
 
     /** The status of a controller that accepts sessions. A status is sent on connection, on change, and periodically. */
-    record Active(UUID clusterId, int generation, long term) implements ControllerMessage {}
+    record Active(
+            UUID clusterId,
+            int generation,
+            long term,
+            @Nullable String bucketFailure) implements ControllerMessage {}
 
-    /** The status of any other controller; {@code haltReason} is set if it refuses to become active. */
-    record Standby(@Nullable String haltReason) implements ControllerMessage {}
+    /** The status of any other controller; {@code haltReason} is set if it refuses to become active, and {@code waitReason} if it is in no quorum. */
+    record Standby(@Nullable String haltReason, @Nullable String waitReason) implements ControllerMessage {}
 
     /** A part of an encoded image, whose last entry has {@code leadershipId}. */
     record SnapshotChunk(byte[] content, boolean last, long leadershipId) implements ControllerMessage {}

@@ -70,6 +70,9 @@ public final class OperatorHandler {
                 services.refreshImage().thenCompose(image -> flushPartitions(image, flush));
             case OperatorRequest.VerifyChain verify -> new VerificationOperations(services).verifyChain(verify);
             case OperatorRequest.InspectBucket inspect -> new VerificationOperations(services).inspectBucket(inspect);
+            case OperatorRequest.VerifySnapshots _ -> new VerificationOperations(services).verifySnapshots();
+            case OperatorRequest.ConfirmSnapshot _ ->
+                services.callController(new ControllerRequest.ConfirmSnapshot()).thenApply(_ -> true);
             case OperatorRequest.LocateOffset locate -> new InspectionOperations(services).locateOffset(locate);
             case OperatorRequest.PreviewRetention preview ->
                 new InspectionOperations(services).previewRetention(preview);

@@ -5,6 +5,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
+import io.tierlog.tiering.verify.SnapshotReport;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -41,6 +42,12 @@ public sealed interface OperatorRequest<R> {
 
     /** Compares the next page of the bucket's listing with the metadata log. Any broker answers it. */
     record InspectBucket(@Nullable String continuationToken) implements OperatorRequest<BucketReport> {}
+
+    /** Reads the metadata snapshots that a restore would use. Any broker answers it. */
+    record VerifySnapshots() implements OperatorRequest<SnapshotReport> {}
+
+    /** Any broker answers it with true, once the snapshots in the bucket have every change that a restore needs. */
+    record ConfirmSnapshot() implements OperatorRequest<Boolean> {}
 
     /** Finds the local segment and the object that hold an offset. Any broker with a replica of the partition answers it. */
     record LocateOffset(String topic, int partitionIndex, long offset) implements OperatorRequest<OffsetLocation> {}

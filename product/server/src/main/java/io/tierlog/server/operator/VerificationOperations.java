@@ -8,6 +8,7 @@ import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.server.api.ShardServices;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
+import io.tierlog.tiering.verify.SnapshotReport;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -30,14 +31,23 @@ final class VerificationOperations {
     }
 
     CompletableFuture<BucketReport> inspectBucket(OperatorRequest.InspectBucket request) {
-        return services.getBroker()
+        return translateListingFailure(services.getBroker()
                 .verifier()
-                .inspectBucket(services.getImage().clusterId(), request.continuationToken(), this::confirmImage)
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
-                        Futures.unwrapCause(error) instanceof ObjectStoreException failure
-                                ? new RequestException(
-                                        Errors.KAFKA_STORAGE_ERROR, "Cannot list the bucket: " + failure.getMessage())
-                                : error));
+                .inspectBucket(services.getImage().clusterId(), request.continuationToken(), this::confirmImage));
+    }
+
+    CompletableFuture<SnapshotReport> verifySnapshots() {
+        return translateListingFailure(services.getBroker()
+                .verifier()
+                .verifySnapshots(services.getImage().clusterId()));
+    }
+
+    private static <T> CompletableFuture<T> translateListingFailure(CompletableFuture<T> step) {
+        return step.exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                Futures.unwrapCause(error) instanceof ObjectStoreException failure
+                        ? new RequestException(
+                                Errors.KAFKA_STORAGE_ERROR, "Cannot list the bucket: " + failure.getMessage())
+                        : error));
     }
 
     /** Thread-safe. */

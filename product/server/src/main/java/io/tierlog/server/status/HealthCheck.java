@@ -86,6 +86,16 @@ final class HealthCheck {
                             "Start it again before you restart another controller; an empty data directory is allowed. If it was removed, take it out of the brokers' controllers setting."));
         } else if (controller.state() == ControllerStatus.State.HALTED) {
             problems.add(new Problem(name + " has halted: " + controller.haltReason(), "See docs/controllers.md."));
+        } else if (controller.state() == ControllerStatus.State.WAITING) {
+            problems.add(
+                    new Problem(
+                            name + " is in no quorum: " + controller.problem(),
+                            "Start the other controllers, and run 'tierlog controller list'. If one is lost for good, see docs/controllers.md."));
+        } else if (controller.problem() != null) {
+            problems.add(
+                    new Problem(
+                            name + " cannot use the store: " + controller.problem(),
+                            "Check the controllers' store settings and credentials. Until then no snapshot is written, so a restore would lack recent topics, and no object is deleted."));
         }
     }
 

@@ -17,7 +17,7 @@ import java.util.UUID;
  * duplicate of a {@link ControllerRequest.BeginUpload}.
  */
 public final class LeaderUploads {
-    private static final Duration ABORT_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration REQUEST_RETRY_DELAY = Duration.ofSeconds(1);
 
     private final UploadClient client;
     private final TieringInputs replica;
@@ -25,6 +25,7 @@ public final class LeaderUploads {
     private final SegmentUploader segmentUploader;
     private final PageSealer pageSealer;
     private final Set<UUID> abortingObjectIds = new HashSet<>();
+    private boolean attachingSegments;
 
     public LeaderUploads(
             UploadResources resources,
@@ -42,6 +43,7 @@ public final class LeaderUploads {
 
     /** Starts whatever the current log and metadata allow. */
     public void evaluateState() {
+        attachEvictedSegments();
         segmentUploader.evaluateState();
         pageSealer.evaluateState();
         for (OpenUpload upload : replica.getRemoteLog().openUploads()) {
@@ -49,7 +51,9 @@ public final class LeaderUploads {
                     && !segmentUploader.ownsObject(upload)
                     && !pageSealer.ownsObject(upload)
                     && abortingObjectIds.add(upload.objectId())) {
-                abortUpload(upload.objectId());
+                sendRequest(
+                        new ControllerRequest.AbortUpload(replica.getPartitionId(), upload.objectId()),
+                        () -> abortingObjectIds.remove(upload.objectId()));
             }
         }
     }
@@ -60,16 +64,26 @@ public final class LeaderUploads {
         pageSealer.stopUploads();
     }
 
-    private void abortUpload(UUID objectId) {
+    /** A restore ends the chain at a missing or unreadable object, whose segment this log may have evicted. */
+    private void attachEvictedSegments() {
+        long localStartOffset = replica.getLog().getStartOffset();
+        if (localStartOffset > replica.getRemoteLog().endOffset() && !attachingSegments) {
+            attachingSegments = true;
+            sendRequest(
+                    new ControllerRequest.AttachSegments(replica.getPartitionId(), leaderEpoch, localStartOffset),
+                    () -> attachingSegments = false);
+        }
+    }
+
+    /** Whatever the outcome, runs {@code allowRepetition} after a delay and evaluates the state again. */
+    private void sendRequest(ControllerRequest<?> request, Runnable allowRepetition) {
         EventLoop loop = replica.getEventLoop();
-        Runnable finishAttempt = () -> loop.schedule(ABORT_RETRY_DELAY, () -> {
-            abortingObjectIds.remove(objectId);
+        Runnable finishAttempt = () -> loop.schedule(REQUEST_RETRY_DELAY, () -> {
+            allowRepetition.run();
             replica.requestEvaluation();
         });
         loop.handleCompletion(
-                client.sendRequest(
-                        replica.getPartitionId(),
-                        new ControllerRequest.AbortUpload(replica.getPartitionId(), objectId)),
+                client.sendRequest(replica.getPartitionId(), request),
                 _ -> finishAttempt.run(),
                 _ -> finishAttempt.run());
     }

@@ -177,6 +177,14 @@ final class ChainStep {
     /** A read beyond the end of a truncated object looks like a failure of the store, but its size tells them apart. */
     private CompletableFuture<Damage> classifyFailure(RemoteSegment entry, String key, Throwable error) {
         OffsetRange offsets = new OffsetRange(entry.startOffset(), entry.endOffset());
+        if (!entry.hasFooter()) {
+            return CompletableFuture.completedFuture(new Damage(
+                    createDamage(offsets, key, error).kind(),
+                    offsets.startOffset(),
+                    offsets.endOffset(),
+                    key,
+                    "The restore found no readable object for these offsets, and no replica had them"));
+        }
         return verifier.findObjectSize(key).handle((sizeBytes, listingError) -> {
             boolean hasWrongSize =
                     listingError == null && sizeBytes.isPresent() && sizeBytes.getAsLong() != entry.objectSizeBytes();

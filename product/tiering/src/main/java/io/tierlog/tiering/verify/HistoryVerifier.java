@@ -7,6 +7,7 @@ import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.ObjectReader;
+import io.tierlog.objectformat.ObjectReader.ResponseDecoder;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * if metadata that is newer than the finding still makes it one, so uploads and retention may run meanwhile.
  */
 public final class HistoryVerifier {
-    private static final String CLIENT_KEY = "verify";
+    static final String CLIENT_KEY = "verify";
     private static final int MAX_ATTEMPTS = 8;
 
     final ObjectStore store;
@@ -66,6 +67,11 @@ public final class HistoryVerifier {
             @Nullable String continuationToken,
             Supplier<CompletableFuture<MetadataImage>> confirmImage) {
         return new BucketStep(this, clusterId, confirmImage).runStep(continuationToken);
+    }
+
+    /** Verifies the metadata snapshots that a restore would use. */
+    public CompletableFuture<SnapshotReport> verifySnapshots(UUID clusterId) {
+        return new SnapshotStep(this, clusterId).runStep();
     }
 
     /** Repeats {@code call} for a few seconds, since a single response proves no damage. Completes on the event loop. */

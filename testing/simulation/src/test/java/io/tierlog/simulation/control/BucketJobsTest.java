@@ -2,6 +2,7 @@ package io.tierlog.simulation.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.controller.Controller;
@@ -130,6 +131,9 @@ class BucketJobsTest {
         simulation.runUntil(
                 () -> listDataKeys().isEmpty() && bucket.getOpenUploads().isEmpty(), Duration.ofSeconds(30));
 
+        // Without a leader, an aborted upload is kept unless another segment has replaced it.
+        commitSegments(1);
+        expireSegments(1);
         simulation.runFor(Duration.ofMinutes(15));
         bucket.putObject(key, new byte[1]);
         simulation.getNodes().forEach(SimulatedNode::crash);
@@ -242,6 +246,14 @@ class BucketJobsTest {
         simulation.runUntil(() -> getPartition().state().readOnly());
 
         store.setOutage(true);
+        cluster.sendRequest(new ControllerRequest.ReportLog(
+                partitionId,
+                getPartition().state().leaderEpoch(),
+                1,
+                cluster.brokers.get(1).brokerEpoch,
+                LogPosition.EMPTY,
+                0,
+                false));
         OffsetRange gap = cluster.sendRequest(new ControllerRequest.RecoverPartition(partitionId));
         simulation.runFor(Duration.ofSeconds(30));
         assertThat(getPartition().state().hasWritableLeader()).isFalse();

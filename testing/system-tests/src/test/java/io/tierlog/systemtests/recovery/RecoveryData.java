@@ -1,7 +1,15 @@
 package io.tierlog.systemtests.recovery;
 
+import io.tierlog.common.Metrics;
+import io.tierlog.controller.bucket.MetadataBucket;
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.s3.S3ObjectStore;
+import io.tierlog.systemtests.harness.CommandResult;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,5 +43,38 @@ final class RecoveryData {
         byte[] content = Files.readAllBytes(file);
         content[20] ^= 1;
         Files.write(file, content);
+    }
+
+    /** Waits until the snapshots have the topic, and then makes the store refuse further ones. */
+    static void stopSnapshotsAfterTopic(TestCluster cluster, String topic) throws Exception {
+        try (ObjectStore store =
+                new S3ObjectStore(TestCluster.createS3Config(cluster.getDirectStoreEndpoint()), new Metrics())) {
+            MetadataBucket bucket = new MetadataBucket(store);
+            Conditions.waitUntil(
+                    "a snapshot in the bucket has the topic",
+                    () -> bucket.loadNewestSnapshot(
+                                            bucket.listClusterIds().get().getFirst())
+                                    .get()
+                                    .getTopic(topic)
+                            != null);
+        }
+        cluster.getClients().flushTopic(topic);
+        cluster.getStoreFaults()
+                .setRules(FaultRule.injectFault(Fault.SERVER_ERROR)
+                        .withMethod("PUT")
+                        .withUriPattern("/snapshot_"));
+    }
+
+    /** Returns the keys of the metadata snapshots, oldest first. */
+    static List<String> listSnapshotKeys(TestCluster cluster) throws IOException {
+        return cluster.listObjects("metadata/").stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .filter(key -> key.contains("/snapshot_"))
+                .toList();
+    }
+
+    static CommandResult restoreCluster(TestCluster cluster) throws IOException, InterruptedException {
+        return Programs.runTierlog(
+                "restore", "--directory", cluster.getDirectory().getPath().toString(), "--json");
     }
 }

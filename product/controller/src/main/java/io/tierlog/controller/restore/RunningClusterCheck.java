@@ -1,0 +1,62 @@
+package io.tierlog.controller.restore;
+
+import io.tierlog.common.config.NodeConfig;
+import io.tierlog.controller.bucket.BucketMonitor;
+import io.tierlog.controller.bucket.MetadataBucket;
+import io.tierlog.controller.raft.MemberReport;
+import io.tierlog.controller.raft.QuorumClient;
+import io.tierlog.objectformat.MetadataListing;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.runtime.security.NodeSecurity;
+import io.tierlog.runtime.system.SystemEnvironment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+
+/** Refuses a restore while a controller of the cluster runs, since the restore would halt it for good. Blocking. */
+final class RunningClusterCheck {
+    /** Covers the election of another active controller, its first listing and a failed call. */
+    private static final Duration PROBE_TIMEOUT = BucketMonitor.LISTING_INTERVAL.multipliedBy(4);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    private RunningClusterCheck() {}
+
+    /** Asks the configured controllers. That finds those which have no quorum or cannot reach the store. */
+    static void requireStoppedControllers(NodeConfig config, UUID clusterId) throws IOException {
+        try (SystemEnvironment system = SystemEnvironment.create(NodeSecurity.load(config.security()))) {
+            for (MemberReport report : new QuorumClient(
+                            system.getEnvironment(), config.controllers().values())
+                    .fetchReports()) {
+                if (report.lineage().startsWith(clusterId.toString())) {
+                    throw createRefusal(
+                            clusterId,
+                            "the controller with node.id=%d answers and has a metadata log".formatted(report.nodeId()));
+                }
+            }
+        }
+    }
+
+    /** Writes a probe, which an active controller deletes. That finds it wherever it runs, and needs no clock. */
+    static void requireUnansweredProbe(ObjectStore store, UUID clusterId) throws IOException, InterruptedException {
+        MetadataBucket bucket = new MetadataBucket(store);
+        String key = MetadataListing.formatProbeKey(clusterId, UUID.randomUUID());
+        RetryingStore.retryCall(() -> bucket.putEmptyObject(key));
+        for (long pollCount = PROBE_TIMEOUT.dividedBy(POLL_INTERVAL); pollCount > 0; pollCount--) {
+            Thread.sleep(POLL_INTERVAL);
+            if (!RetryingStore.retryCall(() -> bucket.listCluster(clusterId))
+                    .probeKeys()
+                    .contains(key)) {
+                throw createRefusal(clusterId, "its active controller has answered a probe in the bucket");
+            }
+        }
+        RetryingStore.retryCall(() -> store.deleteObjects(List.of(key)));
+    }
+
+    private static IOException createRefusal(UUID clusterId, String evidence) {
+        return new IOException(
+                "The cluster %s is running: %s. A restore ends it for good, so stop every node first. To rehearse, use --dry-run"
+                        .formatted(clusterId, evidence));
+    }
+}
