@@ -88,9 +88,13 @@ final class CommitCheck {
             boolean wasSent = commit == null
                     ? fetch.offset() == Event.NONE
                     : commit.offset() == fetch.offset() && commit.startNanos() < fetch.endNanos();
+            long overwriteNanos = appliedStartNanos.getValueBefore(fetch.startNanos());
             if (!wasSent) {
                 reportFetch(ViolationKind.UNSENT_COMMIT, fetch, commit);
-            } else if (getLatestEffectNanos(commit) < appliedStartNanos.getValueBefore(fetch.startNanos())) {
+            } else if (getLatestEffectNanos(commit) < overwriteNanos
+                    && index.commitLossTimesNanos
+                            .subSet(overwriteNanos, Math.max(overwriteNanos, fetch.endNanos()))
+                            .isEmpty()) {
                 reportFetch(ViolationKind.LOST_COMMIT, fetch, commit);
             }
         }

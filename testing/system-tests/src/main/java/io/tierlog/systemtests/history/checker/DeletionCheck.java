@@ -78,6 +78,7 @@ final class DeletionCheck {
 
     private long getMaxStartOffset(long timeNanos) {
         long retentionNanos = TimeUnit.MILLISECONDS.toNanos(partition.partition.retentionMs());
-        return Math.max(requestedStart.getValueBefore(timeNanos), sentEnd.getValueBefore(timeNanos - retentionNanos));
+        return partition.skipGaps(
+                Math.max(requestedStart.getValueBefore(timeNanos), sentEnd.getValueBefore(timeNanos - retentionNanos)));
     }
 }

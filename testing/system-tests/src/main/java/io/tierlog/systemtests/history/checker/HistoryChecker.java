@@ -19,6 +19,8 @@ public final class HistoryChecker {
     public static final String FOLLOWER_READS = "records read from followers";
     public static final String EXPIRED_RECORDS = "records removed by retention";
     public static final String DELETED_RECORDS = "records removed by DeleteRecords";
+    public static final String GAPS = "gaps";
+    public static final String LOST_RECORDS = "records inside gaps";
     public static final String COMMITS = "acknowledged offset commits";
     public static final String ASSIGNMENTS = "partition assignments with an acknowledged commit";
     public static final String REFUSALS = "refused unauthorized calls: ";
@@ -31,14 +33,19 @@ public final class HistoryChecker {
     }
 
     /**
-     * Reads {@code file} twice, because a read can be checked only when the outcome of every send is known.
+     * Reads {@code file} several times, because a read can be checked only when the outcome of every send is known.
      *
      * @param excludedIntervals disjoint intervals that do not count towards {@code maxStall}
      */
     public static CheckReport checkHistory(Path file, Duration maxStall, List<TimeInterval> excludedIntervals)
             throws IOException {
         HistoryIndex index = new HistoryIndex();
-        HistoryFile.readEvents(file, index::addEvent);
+        GapIndex gaps = new GapIndex();
+        HistoryFile.readEvents(file, gaps::addGap);
+        if (!gaps.isEmpty()) {
+            HistoryFile.readEvents(file, gaps::addUsedOffsets);
+        }
+        HistoryFile.readEvents(file, event -> index.addEvent(gaps.removeUnusedOffsets(event)));
         if (!index.complete) {
             throw new IOException(file + " is incomplete: the recorder did not finish");
         }
@@ -47,7 +54,8 @@ public final class HistoryChecker {
         report.addCount("seconds of load", TimeUnit.NANOSECONDS.toSeconds(index.loadEndNanos));
         RecordCheck recordCheck = new RecordCheck(index, report);
         ProgressCheck progressCheck = new ProgressCheck(index, report, maxStall, excludedIntervals);
-        HistoryFile.readEvents(file, event -> {
+        HistoryFile.readEvents(file, recordedEvent -> {
+            Event event = gaps.removeUnusedOffsets(recordedEvent);
             progressCheck.checkEvent(event);
             if (event instanceof Event.Read read) {
                 recordCheck.checkRead(read);
@@ -58,6 +66,7 @@ public final class HistoryChecker {
         recordCheck.checkLogs();
         progressCheck.checkCompletion();
         for (PartitionHistory partition : index.partitions) {
+            new LossCheck(partition, report).checkGaps();
             new OffsetCheck(partition, report).checkAnswers();
             new DeletionCheck(partition, report).checkDeletions();
         }

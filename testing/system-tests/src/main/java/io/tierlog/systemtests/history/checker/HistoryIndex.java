@@ -6,7 +6,9 @@ import io.tierlog.systemtests.history.event.Event.Send;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,10 @@ final class HistoryIndex {
     /** Indexed by record identifier. */
     final List<@Nullable Send> sends = new ArrayList<>();
 
+    /** The times of the disk losses after which the cluster reported a gap in the offsets topic. */
+    final NavigableSet<Long> commitLossTimesNanos = new TreeSet<>();
+
+    private long lastDiskLossNanos;
     long startTimeMs;
     long requestTimeoutNanos;
     long loadEndNanos;
@@ -32,9 +38,20 @@ final class HistoryIndex {
             case Event.Header header -> {
                 startTimeMs = header.startTimeMs();
                 requestTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(header.requestTimeoutMs());
-                Stream.of(header.partitions()).map(PartitionHistory::new).forEach(partitions::add);
+                Stream.of(header.partitions()).forEach(partition -> partitions.add(new PartitionHistory(partition, 0)));
             }
             case Event.ClientStart start -> roles.put(start.client(), start.role());
+            case Event.PartitionCreation creation ->
+                partitions.add(new PartitionHistory(creation.partition(), creation.timeNanos()));
+            case Event.DiskLoss loss -> {
+                partitions.get(loss.partition()).diskLosses.add(loss);
+                lastDiskLossNanos = loss.timeNanos();
+            }
+            case Event.StoredRecords stored ->
+                partitions.get(stored.partition()).storedRecords.add(stored);
+            case Event.Gap gap when gap.partition() == Event.NONE -> commitLossTimesNanos.add(lastDiskLossNanos);
+            case Event.Gap gap -> partitions.get(gap.partition()).gaps.add(gap);
+            case Event.Restore restore -> partitions.forEach(partition -> partition.addRestore(restore.timeNanos()));
             case Event.LoadEnd end -> loadEndNanos = end.timeNanos();
             case Event.FinalReadStart start -> finalReadStartNanos = start.timeNanos();
             case Event.HistoryEnd _ -> complete = true;

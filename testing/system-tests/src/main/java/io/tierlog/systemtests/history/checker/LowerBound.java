@@ -3,7 +3,7 @@ package io.tierlog.systemtests.history.checker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
-/** A lower bound, as a function of time, on a value that never decreases. */
+/** A lower bound, as a function of time, on a value that decreases only at a reset. */
 final class LowerBound {
     private final LongArrayList timesNanos = LongArrayList.of(Long.MIN_VALUE);
     private final LongArrayList values = LongArrayList.of(0);
@@ -14,9 +14,13 @@ final class LowerBound {
      */
     void addObservation(long timeNanos, long value) {
         if (value > getFinalValue()) {
-            timesNanos.add(Math.max(timeNanos, timesNanos.getLong(timesNanos.size() - 1) + 1));
-            values.add(value);
+            appendValue(timeNanos, value);
         }
+    }
+
+    /** Records that the value may have fallen to 0 at {@code timeNanos}. */
+    void resetValue(long timeNanos) {
+        appendValue(timeNanos, 0);
     }
 
     long getValueBefore(long timeNanos) {
@@ -26,5 +30,10 @@ final class LowerBound {
 
     long getFinalValue() {
         return values.getLong(values.size() - 1);
+    }
+
+    private void appendValue(long timeNanos, long value) {
+        timesNanos.add(Math.max(timeNanos, timesNanos.getLong(timesNanos.size() - 1) + 1));
+        values.add(value);
     }
 }

@@ -53,8 +53,10 @@ final class OffsetCheck {
     private void checkOffsetWasSent(OffsetQuery query) {
         long lastOffset = PartitionHistory.getImpliedEndOffset(query) - 1;
         Send send = partition.findRecord(lastOffset);
-        // Only a record that was deleted before anyone read it can stay unknown.
-        if (send == null ? lastOffset >= partition.logStart.getFinalValue() : send.startNanos() > query.endNanos()) {
+        // Only a record that was deleted or lost before anyone read it can stay unknown.
+        if (send == null
+                ? lastOffset >= partition.logStart.getFinalValue() && !partition.isInGap(lastOffset)
+                : send.startNanos() > query.endNanos()) {
             reportAnswer(
                     ViolationKind.UNWRITTEN_OFFSET, query, "offset=%d was written by %s".formatted(lastOffset, send));
         }
@@ -65,7 +67,8 @@ final class OffsetCheck {
         OptionalLong earliestOffset = partition.findAnswerAfter(QueryKind.EARLIEST, query.endNanos());
         if (tieredOffset.isPresent()
                 && earliestOffset.isPresent()
-                && query.offset() > Math.max(tieredOffset.getAsLong() + 1, earliestOffset.getAsLong())) {
+                && query.offset()
+                        > partition.skipGaps(Math.max(tieredOffset.getAsLong() + 1, earliestOffset.getAsLong()))) {
             reportAnswer(
                     ViolationKind.EVICTION_BEFORE_UPLOAD,
                     query,

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** What the clients have learned about one partition, and when. */
 final class PartitionHistory {
     final Event.Partition partition;
+    final long creationNanos;
 
     /** The high watermark, from acks=all responses, reads and every answer that names a committed offset. */
     final LowerBound committedEnd = new LowerBound();
@@ -30,14 +31,38 @@ final class PartitionHistory {
     final List<OffsetQuery> answeredQueries = new ArrayList<>();
     final List<Event.DeleteRecords> deletions = new ArrayList<>();
     final List<Event.OutOfRange> outOfRangeErrors = new ArrayList<>();
+    final List<Event.Gap> gaps = new ArrayList<>();
+    final List<Event.DiskLoss> diskLosses = new ArrayList<>();
+    final List<Event.StoredRecords> storedRecords = new ArrayList<>();
 
     /** The committed record at each offset, or null where no client has learned it. */
     final List<@Nullable Send> log = new ArrayList<>();
 
     private final Map<QueryKind, NavigableMap<Long, Long>> answersByStartTime = new EnumMap<>(QueryKind.class);
 
-    PartitionHistory(Event.Partition partition) {
+    private final List<Long> restoreTimesNanos = new ArrayList<>();
+
+    PartitionHistory(Event.Partition partition, long creationNanos) {
         this.partition = partition;
+        this.creationNanos = creationNanos;
+    }
+
+    void addRestore(long timeNanos) {
+        restoreTimesNanos.add(timeNanos);
+        logStart.resetValue(timeNanos);
+    }
+
+    boolean isInGap(long offset) {
+        return skipGaps(offset) != offset;
+    }
+
+    /** Returns the first offset at or after {@code offset} that is in no gap. */
+    long skipGaps(long offset) {
+        long nextOffset = offset;
+        for (Event.Gap gap : gaps) {
+            nextOffset = gap.startOffset() <= nextOffset ? Math.max(nextOffset, gap.endOffset()) : nextOffset;
+        }
+        return nextOffset;
     }
 
     void addAnswer(OffsetQuery query) {
@@ -66,7 +91,13 @@ final class PartitionHistory {
         var entry = answersByStartTime
                 .getOrDefault(kind, Collections.emptyNavigableMap())
                 .higherEntry(timeNanos);
-        return entry == null ? OptionalLong.empty() : OptionalLong.of(entry.getValue());
+        if (entry == null
+                || (kind == QueryKind.EARLIEST
+                        && restoreTimesNanos.stream()
+                                .anyMatch(restoreNanos -> timeNanos < restoreNanos && restoreNanos < entry.getKey()))) {
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(entry.getValue());
     }
 
     @Nullable

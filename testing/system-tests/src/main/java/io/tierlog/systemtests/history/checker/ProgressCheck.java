@@ -34,7 +34,8 @@ final class ProgressCheck {
         for (int partition = 0; partition < partitionNames.size(); partition++) {
             for (String client : index.roles.keySet()) {
                 if (index.roles.get(client) != Role.FINAL_CONSUMER) {
-                    lastSuccessNanos.put(getClientActivity(client, partition), 0L);
+                    lastSuccessNanos.putIfAbsent(
+                            getClientActivity(client, partition), index.partitions.get(partition).creationNanos);
                 }
             }
         }
@@ -75,7 +76,8 @@ final class ProgressCheck {
             long endOffset = history.committedEnd.getValueBefore(index.finalReadStartNanos);
             for (var client : index.roles.entrySet()) {
                 Activity activity = getClientActivity(client.getKey(), partition);
-                long position = Math.max(readEndOffsets.getOrDefault(activity, 0L), history.logStart.getFinalValue());
+                long position = history.skipGaps(
+                        Math.max(readEndOffsets.getOrDefault(activity, 0L), history.logStart.getFinalValue()));
                 if ((client.getValue() == Role.LIVE_CONSUMER || client.getValue() == Role.CONSUMER_GROUP)
                         && position < endOffset) {
                     report.addViolation(
@@ -99,7 +101,7 @@ final class ProgressCheck {
         // Deletions pick one partition at random, so only their union is regular.
         Activity activity = new Activity(
                 kind, client, call instanceof Event.DeleteRecords ? ALL_PARTITIONS : partitionNames.get(partition));
-        lastSuccessNanos.putIfAbsent(activity, 0L);
+        lastSuccessNanos.putIfAbsent(activity, index.partitions.get(partition).creationNanos);
         if (call.failure() == null) {
             recordSuccess(activity, call.endNanos());
         }

@@ -19,6 +19,9 @@ final class RecordCheck {
 
     private final HistoryIndex index;
     private final CheckReport report;
+    /** Each send takes one offset, and at most one more in each gap. */
+    private final long maxEndOffset;
+
     private final int[] offsetsByRecordId;
     private final List<int[]> leaderEpochs = new ArrayList<>();
     private final List<BitSet> finalReadOffsets = new ArrayList<>();
@@ -26,10 +29,16 @@ final class RecordCheck {
     RecordCheck(HistoryIndex index, CheckReport report) {
         this.index = index;
         this.report = report;
+        maxEndOffset = index.sends.size()
+                * (1L
+                        + index.partitions.stream()
+                                .mapToInt(partition -> partition.gaps.size())
+                                .max()
+                                .orElse(0));
         offsetsByRecordId = new int[index.sends.size()];
         Arrays.fill(offsetsByRecordId, Event.NONE);
         for (PartitionHistory partition : index.partitions) {
-            int[] epochs = new int[(int) Math.min(partition.committedEnd.getFinalValue(), index.sends.size())];
+            int[] epochs = new int[(int) Math.min(partition.committedEnd.getFinalValue(), maxEndOffset)];
             Arrays.fill(epochs, UNKNOWN_EPOCH);
             leaderEpochs.add(epochs);
             finalReadOffsets.add(new BitSet());
@@ -42,7 +51,8 @@ final class RecordCheck {
     }
 
     void checkRead(Read read) {
-        if (read.firstOffset() != read.position()) {
+        PartitionHistory partition = index.partitions.get(read.partition());
+        if (read.firstOffset() != read.position() && read.firstOffset() != partition.skipGaps(read.position())) {
             reportRead(ViolationKind.SKIPPED_OFFSET, read, "it asked for offset=" + read.position());
         }
         long expectedChecksum = 0;
@@ -68,7 +78,6 @@ final class RecordCheck {
         if (read.checksum() != expectedChecksum) {
             reportRead(ViolationKind.CHANGED_RECORD, read, "a value, header or timestamp differs from the sent one");
         }
-        PartitionHistory partition = index.partitions.get(read.partition());
         report.addCount("records read by " + index.roles.get(read.client()), read.recordIds().length);
         if (read.fromFollower()) {
             report.addCount(HistoryChecker.FOLLOWER_READS, read.recordIds().length);
@@ -105,12 +114,14 @@ final class RecordCheck {
         long endOffset = partition
                 .findAnswerAfter(Event.QueryKind.LATEST, send.endNanos())
                 .orElse(Long.MAX_VALUE);
-        // If no reader found it, it can only be at an offset that was deleted before anyone read it.
+        // If no reader found it, it can only be at an offset that was deleted or lost before anyone read it.
         boolean present = offset == Event.NONE
                 ? LongStream.range(
-                                partition.committedEnd.getValueBefore(send.startNanos()),
-                                Math.min(endOffset, partition.logStart.getFinalValue()))
-                        .anyMatch(candidate -> partition.findRecord(candidate) == null)
+                                        partition.committedEnd.getValueBefore(send.startNanos()),
+                                        Math.min(endOffset, partition.logStart.getFinalValue()))
+                                .anyMatch(candidate -> partition.findRecord(candidate) == null)
+                        || partition.gaps.stream()
+                                .anyMatch(gap -> gap.timeNanos() > send.startNanos() && gap.startOffset() < endOffset)
                 : offset < endOffset;
         if (!present) {
             report.addViolation(
@@ -123,7 +134,7 @@ final class RecordCheck {
     /** Enters {@code send} at {@code offset}, and returns false if that offset cannot exist. */
     private boolean addRecord(Send send, long offset, long timeNanos, String client) {
         PartitionHistory partition = index.partitions.get(send.partition());
-        if (offset < 0 || offset >= index.sends.size()) {
+        if (offset < 0 || offset >= maxEndOffset) {
             report.addViolation(
                     ViolationKind.UNWRITTEN_OFFSET,
                     timeNanos,
@@ -132,14 +143,15 @@ final class RecordCheck {
             return false;
         }
         long knownOffset = send.offset() != Event.NONE ? send.offset() : offsetsByRecordId[send.recordId()];
-        if (knownOffset != offset && knownOffset != Event.NONE) {
+        // A producer may send a record again whose first copy is lost.
+        if (knownOffset != offset && knownOffset != Event.NONE && !partition.isInGap(Math.min(offset, knownOffset))) {
             report.addViolation(
                     ViolationKind.MOVED_RECORD,
                     timeNanos,
                     "%s: %s got at offset=%d the record of offset=%d: %s"
                             .formatted(partition.partition, client, offset, knownOffset, send));
         }
-        offsetsByRecordId[send.recordId()] = (int) offset;
+        offsetsByRecordId[send.recordId()] = Math.max(offsetsByRecordId[send.recordId()], (int) offset);
         Send known = partition.findRecord(offset);
         if (known == null) {
             HistoryIndex.setElement(partition.log, (int) offset, send);
@@ -179,6 +191,9 @@ final class RecordCheck {
                         "%s: offset=%d was sent after the commit of endOffset=%d: %s"
                                 .formatted(partition.partition, offset, committedEndOffset, send));
             }
+            if (partition.isInGap(offset)) {
+                continue;
+            }
             Integer previousRecordId = previousRecordIds.put(send.client(), send.recordId());
             if (index.roles.get(send.client()) == Role.IDEMPOTENT_PRODUCER
                     && previousRecordId != null
@@ -214,6 +229,7 @@ final class RecordCheck {
     /** Whether the log start offset was allowed to pass an offset is the subject of {@link DeletionCheck}. */
     private void checkFinalRead(PartitionHistory partition, BitSet readOffsets) {
         long endOffset = partition.committedEnd.getValueBefore(index.finalReadStartNanos);
+        partition.gaps.forEach(gap -> readOffsets.set((int) gap.startOffset(), (int) gap.endOffset()));
         int missingOffset =
                 readOffsets.nextClearBit(Math.clamp(partition.logStart.getFinalValue(), 0, Integer.MAX_VALUE));
         if (missingOffset < endOffset) {

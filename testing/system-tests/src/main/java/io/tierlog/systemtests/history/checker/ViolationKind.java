@@ -3,6 +3,7 @@ package io.tierlog.systemtests.history.checker;
 /** The ways in which a history can break a promise. {@code journal/history-check.md} maps the promises to them. */
 public enum ViolationKind {
     LOST_RECORD,
+    SURVIVING_COPY_GIVEN_UP,
     MOVED_RECORD,
     REORDERED_RECORD,
     CONFLICTING_RECORDS,

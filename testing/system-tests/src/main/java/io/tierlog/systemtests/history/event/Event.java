@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a history: a call of a stock client, with its outcome. Times are nanoseconds on one monotonic clock. A
- * partition is an index into {@link Header#partitions}.
+ * partition is an index into {@link Header#partitions}, followed by those of the {@link PartitionCreation} events.
  */
 public sealed interface Event {
     /** The offset or identifier of a call that returned none. */
@@ -58,6 +58,24 @@ public sealed interface Event {
     record Header(long startTimeMs, long requestTimeoutMs, Partition[] partitions) implements Event {}
 
     record ClientStart(String client, Role role) implements Event {}
+
+    /** CreatePartitions was called for the next partition. */
+    record PartitionCreation(long timeNanos, Partition partition) implements Event {}
+
+    /**
+     * Several disks were lost or rolled back. The bucket held the offsets below {@code bucketEndOffset}, and the remaining
+     * disks the {@link StoredRecords} with the same {@code timeNanos}.
+     */
+    record DiskLoss(int partition, long timeNanos, long bucketEndOffset) implements Event {}
+
+    /** Records at consecutive offsets on one disk. */
+    record StoredRecords(int partition, long timeNanos, long firstOffset, int[] recordIds) implements Event {}
+
+    /** The cluster reported {@code [startOffset, endOffset)} as lost. The partition is {@link #NONE} in the offsets topic. */
+    record Gap(int partition, long timeNanos, long startOffset, long endOffset) implements Event {}
+
+    /** {@code restore} ran while every node was stopped. It may lower the earliest offsets. */
+    record Restore(long timeNanos) implements Event {}
 
     /** The producers were told to stop. Faults must have ended. */
     record LoadEnd(long timeNanos) implements Event {}

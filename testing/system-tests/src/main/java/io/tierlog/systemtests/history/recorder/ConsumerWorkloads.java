@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /** The access patterns of the consumers that have no group. Each call occupies its thread until it is complete. */
@@ -27,11 +26,10 @@ final class ConsumerWorkloads {
     /** Reads every partition from offset 0 to its final end offset. */
     void readAllPartitions(String client, Role role, Map<String, ?> overrides) throws InterruptedException {
         try (RecordingConsumer consumer = createConsumer(client, role, overrides)) {
-            consumer.assignPartitions(
-                    context.getPartitions().stream().collect(Collectors.toMap(partition -> partition, _ -> 0L)));
             long progressNanos = context.getTimeNanos();
             while (!hasReachedFinalOffsets(consumer.getPositions())
                     && context.getTimeNanos() - progressNanos < RecorderContext.COMPLETION_TIMEOUT.toNanos()) {
+                consumer.addPartitions(context.getPartitions());
                 if (consumer.pollRecords() > 0 || !finalEndOffsets.isDone()) {
                     progressNanos = context.getTimeNanos();
                 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +28,7 @@ public final class HistoryRecorder implements AutoCloseable {
 
     private final long startTimeMs = System.currentTimeMillis();
     private final HistoryFile.Writer writer;
+    private final String namePrefix;
     private final RecorderContext context;
     private final CompletableFuture<Map<TopicPartition, Long>> finalEndOffsets = new CompletableFuture<>();
     private final ConsumerWorkloads consumerWorkloads;
@@ -44,6 +46,7 @@ public final class HistoryRecorder implements AutoCloseable {
 
     private HistoryRecorder(RecorderConfig config, HistoryFile.Writer writer, List<Event.Partition> partitions) {
         this.writer = writer;
+        namePrefix = config.namePrefix();
         context = new RecorderContext(config, writer, partitions);
         consumerWorkloads = new ConsumerWorkloads(context, finalEndOffsets);
     }
@@ -62,7 +65,7 @@ public final class HistoryRecorder implements AutoCloseable {
             HistoryRecorder recorder = new HistoryRecorder(config, new HistoryFile.Writer(file), partitions);
             recorder.startProducers(config.recordsPerSecond());
             recorder.startConsumers(racks);
-            config.groupProtocols().forEach(protocol -> recorder.startGroup(config.namePrefix(), protocol));
+            config.groupProtocols().forEach(recorder::startGroup);
             recorder.startAdmins();
             if (config.unauthorizedProperties() != null) {
                 UnauthorizedClient client = new UnauthorizedClient(recorder.context, config.unauthorizedProperties());
@@ -75,6 +78,35 @@ public final class HistoryRecorder implements AutoCloseable {
     /** Returns the current time on the clock of the history. */
     public long getTimeNanos() {
         return context.getTimeNanos();
+    }
+
+    /** Returns the partitions in the order of their indexes in the history. */
+    public List<TopicPartition> getPartitions() {
+        return context.getPartitions();
+    }
+
+    /** Makes the clients use one more partition, which the caller must create at once. */
+    public TopicPartition addPartition() {
+        context.addPartition(RecorderTopics.getNextPartition(namePrefix, context.getPartitions()));
+        return context.getPartitions().getLast();
+    }
+
+    /** Waits until each partition has acknowledged another record, or for two minutes. */
+    public void waitForWrites() throws InterruptedException {
+        BooleanSupplier hasTimedOut = startTimer(RecorderContext.COMPLETION_TIMEOUT);
+        long[] endOffsets = IntStream.range(0, getPartitions().size())
+                .mapToLong(context::getAcknowledgedEndOffset)
+                .toArray();
+        for (int index = 0; index < endOffsets.length; index++) {
+            while (context.getAcknowledgedEndOffset(index) == endOffsets[index] && !hasTimedOut.getAsBoolean()) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    /** Records what the caller knows about a disaster and its recovery. */
+    public void writeEvent(Event event) {
+        context.writeEvent(event);
     }
 
     /** Ends the load, reads everything once more and completes the history. All faults must have ended. */
@@ -151,7 +183,7 @@ public final class HistoryRecorder implements AutoCloseable {
     }
 
     /** One member stays; the other leaves and joins repeatedly, so that partitions resume from commits. */
-    private void startGroup(String namePrefix, String protocol) {
+    private void startGroup(String protocol) {
         RecordingGroup group = new RecordingGroup(context, namePrefix + "-" + protocol, protocol);
         groups.add(group);
         CompletableFuture<BooleanSupplier> completionTimer =

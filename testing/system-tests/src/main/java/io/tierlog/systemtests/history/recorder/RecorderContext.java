@@ -11,12 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,11 @@ final class RecorderContext {
     private final long startNanos = System.nanoTime();
     private final RecorderConfig config;
     private final HistoryFile.Writer writer;
-    private final List<TopicPartition> partitions;
     private final AtomicInteger nextRecordId = new AtomicInteger();
     private final AtomicLong nextCommitId = new AtomicLong();
-    private final AtomicLongArray acknowledgedEndOffsets;
+    private final Map<Integer, Long> acknowledgedEndOffsets = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Throwable> recorderFailure = new AtomicReference<>();
+    private volatile List<TopicPartition> partitions;
     private volatile boolean loadRunning = true;
 
     RecorderContext(RecorderConfig config, HistoryFile.Writer writer, List<Partition> partitions) {
@@ -45,7 +46,6 @@ final class RecorderContext {
         this.partitions = partitions.stream()
                 .map(partition -> new TopicPartition(partition.topic(), partition.index()))
                 .toList();
-        acknowledgedEndOffsets = new AtomicLongArray(partitions.size());
         writeEvent(new Event.Header(
                 System.currentTimeMillis(), REQUEST_TIMEOUT.toMillis(), partitions.toArray(Partition[]::new)));
     }
@@ -109,6 +109,15 @@ final class RecorderContext {
         return new SplittableRandom(config.seed() * 31 + client.hashCode());
     }
 
+    /** Makes the clients use a partition that is about to be created. */
+    synchronized void addPartition(Partition partition) {
+        writeEvent(new Event.PartitionCreation(getTimeNanos(), partition));
+        partitions = Stream.concat(
+                        partitions.stream(), Stream.of(new TopicPartition(partition.topic(), partition.index())))
+                .toList();
+    }
+
+    /** Returns the current partitions; a later call may return more. */
     List<TopicPartition> getPartitions() {
         return partitions;
     }
@@ -127,11 +136,11 @@ final class RecorderContext {
 
     /** Returns the highest end offset that an acks=all response has reported. */
     long getAcknowledgedEndOffset(int partitionIndex) {
-        return acknowledgedEndOffsets.get(partitionIndex);
+        return acknowledgedEndOffsets.getOrDefault(partitionIndex, 0L);
     }
 
     void advanceAcknowledgedEndOffset(int partitionIndex, long endOffset) {
-        acknowledgedEndOffsets.accumulateAndGet(partitionIndex, endOffset, Math::max);
+        acknowledgedEndOffsets.merge(partitionIndex, endOffset, Math::max);
     }
 
     boolean isLoadRunning() {

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
 
 /** The topics of a recording. Their segments are small and leave the brokers soon, so that both tiers serve reads. */
 final class RecorderTopics {
@@ -18,8 +19,9 @@ final class RecorderTopics {
             String suffix, int partitionCount, long retentionMs, int segmentBytes, long localRetentionMs) {}
 
     private static final Topic TRIMMED = new Topic("trimmed", 3, Event.NONE, 128 << 10, 5000);
+    private static final Topic EVICTED = new Topic("evicted", 8, Event.NONE, 256 << 10, 1000);
     private static final List<Topic> TOPICS = List.of(
-            new Topic("evicted", 8, Event.NONE, 256 << 10, 1000),
+            EVICTED,
             new Topic("cached", 3, Event.NONE, 4 << 20, 60_000),
             new Topic("expiring", 3, SHORT_RETENTION_MS, 64 << 10, 3000),
             TRIMMED);
@@ -51,6 +53,15 @@ final class RecorderTopics {
         }
         admin.createTopics(newTopics).all().get();
         return partitions;
+    }
+
+    /** Returns the partition that CreatePartitions adds next. */
+    static Partition getNextPartition(String namePrefix, List<TopicPartition> existingPartitions) {
+        String name = namePrefix + "-" + EVICTED.suffix();
+        long partitionCount = existingPartitions.stream()
+                .filter(partition -> partition.topic().equals(name))
+                .count();
+        return new Partition(name, (int) partitionCount, EVICTED.retentionMs());
     }
 
     /** Returns whether the workload calls DeleteRecords on {@code topic}. */

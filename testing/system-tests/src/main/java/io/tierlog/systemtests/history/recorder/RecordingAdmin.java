@@ -39,11 +39,12 @@ final class RecordingAdmin implements AutoCloseable {
             case TIMESTAMP -> OffsetSpec.forTimestamp(targetTimestamp);
         };
         long startNanos = context.getTimeNanos();
-        ListOffsetsResult result = admin.listOffsets(
-                context.getPartitions().stream().collect(Collectors.toMap(partition -> partition, _ -> spec)));
+        List<TopicPartition> partitions = context.getPartitions();
+        ListOffsetsResult result =
+                admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)));
         Map<TopicPartition, Long> offsets = new ConcurrentHashMap<>();
         List<CompletableFuture<Long>> outcomes = new ArrayList<>();
-        for (TopicPartition partition : context.getPartitions()) {
+        for (TopicPartition partition : partitions) {
             CompletableFuture<Long> outcome = new CompletableFuture<>();
             outcomes.add(outcome);
             result.partitionResult(partition).whenComplete((answer, exception) -> {

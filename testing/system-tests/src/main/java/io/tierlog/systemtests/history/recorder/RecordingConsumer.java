@@ -61,6 +61,14 @@ final class RecordingConsumer implements AutoCloseable {
         offsets.forEach(this::seekPartition);
     }
 
+    /** Assigns all of {@code partitions}, and starts the new ones at offset 0. */
+    void addPartitions(List<TopicPartition> partitions) {
+        if (partitions.size() > positions.size()) {
+            consumer.assign(partitions);
+            partitions.subList(positions.size(), partitions.size()).forEach(partition -> seekPartition(partition, 0));
+        }
+    }
+
     void seekPartition(TopicPartition partition, long offset) {
         consumer.seek(partition, offset);
         positions.put(partition, offset);

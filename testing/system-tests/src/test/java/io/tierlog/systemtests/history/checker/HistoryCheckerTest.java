@@ -13,6 +13,7 @@ import static io.tierlog.systemtests.history.checker.ViolationKind.NON_RETRIABLE
 import static io.tierlog.systemtests.history.checker.ViolationKind.NO_PROGRESS;
 import static io.tierlog.systemtests.history.checker.ViolationKind.REORDERED_RECORD;
 import static io.tierlog.systemtests.history.checker.ViolationKind.SKIPPED_OFFSET;
+import static io.tierlog.systemtests.history.checker.ViolationKind.SURVIVING_COPY_GIVEN_UP;
 import static io.tierlog.systemtests.history.checker.ViolationKind.TIERED_OFFSET_TOO_LOW;
 import static io.tierlog.systemtests.history.checker.ViolationKind.UNAUTHORIZED_ACCESS;
 import static io.tierlog.systemtests.history.checker.ViolationKind.UNJUSTIFIED_DELETION;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Histories of one partition that starts with records 0 to 2 at offsets 0 to 2. Each call takes the next second. */
 class HistoryCheckerTest {
     private static final long SECOND_NANOS = 1_000_000_000;
+    private static final long GAP_END_OFFSET = 1L << 40;
     private static final Failure TIMEOUT = new Failure("TimeoutException", true, "no response");
     private static final String IDEMPOTENT = "idempotent";
     private static final String ACKS_1 = "acks-1";
@@ -396,6 +398,119 @@ class HistoryCheckerTest {
     @Test
     void refusesIncompleteHistory() {
         assertThatThrownBy(this::checkEvents).hasMessageContaining("incomplete");
+    }
+
+    @Test
+    void acceptsGapOverRecordsWithoutACopy() throws IOException {
+        addDiskLoss(1, 0, 1);
+        addGap(2);
+        addAnswer(QueryKind.LATEST, GAP_END_OFFSET);
+        addSend(IDEMPOTENT, GAP_END_OFFSET);
+        addAnswer(QueryKind.LATEST_TIERED, GAP_END_OFFSET - 1);
+        addTimestampAnswer(QueryKind.TIMESTAMP, 15, GAP_END_OFFSET, 30);
+        CheckReport report = finishHistoryAcrossGap(new int[] {0, 1}, 3);
+        assertThat(report.getViolationKinds()).as(report.formatText()).isEmpty();
+        assertThat(report.getCounter(HistoryChecker.LOST_RECORDS)).isEqualTo(1);
+    }
+
+    @Test
+    void detectsGapOverRecordOnADisk() throws IOException {
+        addDiskLoss(1, 0, 1, 2);
+        assertViolationsAfterGap(SURVIVING_COPY_GIVEN_UP);
+    }
+
+    @Test
+    void detectsGapOverRecordInTheBucket() throws IOException {
+        addDiskLoss(3);
+        assertViolationsAfterGap(SURVIVING_COPY_GIVEN_UP);
+    }
+
+    @Test
+    void detectsGapWithoutDiskLoss() throws IOException {
+        assertViolationsAfterGap(SURVIVING_COPY_GIVEN_UP);
+    }
+
+    @Test
+    void acceptsGapOverOffsetAtWhichADiskHasAnotherRecord() throws IOException {
+        addDiskLoss(0, 0, 1, 77);
+        assertViolationsAfterGap();
+    }
+
+    @Test
+    void detectsLossBelowAGap() throws IOException {
+        addDiskLoss(0);
+        addGap(2);
+        addSend(IDEMPOTENT, GAP_END_OFFSET);
+        assertThat(finishHistoryAcrossGap(new int[] {0}, 3).getViolationKinds())
+                .containsExactlyInAnyOrder(LOST_RECORD, SKIPPED_OFFSET);
+    }
+
+    @Test
+    void detectsReuseOfALostOffset() throws IOException {
+        addDiskLoss(2);
+        addSend(IDEMPOTENT, 2);
+        assertThat(finishHistory(0, 0, 1, 3).getViolationKinds()).contains(CONFLICTING_RECORDS);
+    }
+
+    @Test
+    void acceptsLowerEarliestOffsetOnlyAfterRestore() throws IOException {
+        addDeletion(2, null);
+        assertThat(finishHistory(0, 0, 1, 2).getViolationKinds()).contains(EARLIEST_OFFSET_TOO_LOW);
+        events.add(new Event.Restore(advanceTime()));
+        assertViolations();
+    }
+
+    @Test
+    void acceptsLostCommitOnlyAfterGapInTheOffsetsTopic() throws IOException {
+        addCommit(1, null);
+        addCommit(2, null);
+        addDiskLoss(3);
+        addCommitFetch(1);
+        assertViolations(LOST_COMMIT);
+        events.add(new Event.Gap(NONE, advanceTime(), 5, GAP_END_OFFSET));
+        assertViolations();
+        addCommit(3, null);
+        addCommitFetch(1);
+        assertViolations(LOST_COMMIT);
+    }
+
+    /** One disk survives with {@code storedRecordIds} from offset 0 on. */
+    private void addDiskLoss(long bucketEndOffset, int... storedRecordIds) {
+        events.add(new Event.DiskLoss(0, advanceTime(), bucketEndOffset));
+        events.add(new Event.StoredRecords(0, timeNanos, 0, storedRecordIds));
+    }
+
+    private void addGap(long startOffset) {
+        events.add(new Event.Gap(0, advanceTime(), startOffset, GAP_END_OFFSET));
+    }
+
+    /** Adds a gap from offset 2 on and one later record, and checks the history. */
+    private void assertViolationsAfterGap(ViolationKind... expectedKinds) throws IOException {
+        addGap(2);
+        addSend(IDEMPOTENT, GAP_END_OFFSET);
+        assertThat(finishHistoryAcrossGap(new int[] {0, 1}, 3).getViolationKinds())
+                .containsExactlyInAnyOrder(expectedKinds);
+    }
+
+    private CheckReport finishHistoryAcrossGap(int[] recordIdsBeforeGap, int recordIdAfterGap) throws IOException {
+        events.add(new Event.LoadEnd(advanceTime()));
+        events.add(new Event.FinalReadStart(advanceTime()));
+        addRead(FINAL, 0, recordIdsBeforeGap);
+        events.add(new Event.Read(
+                FINAL,
+                0,
+                advanceTime(),
+                advanceTime(),
+                recordIdsBeforeGap.length,
+                GAP_END_OFFSET,
+                0,
+                false,
+                new int[] {recordIdAfterGap},
+                Checksums.appendChecksum(0, recordIdAfterGap)));
+        addAnswer(QueryKind.LATEST, GAP_END_OFFSET + 1);
+        addAnswer(QueryKind.EARLIEST, 0);
+        events.add(new Event.HistoryEnd());
+        return checkEvents();
     }
 
     private long advanceTime() {

@@ -1,0 +1,59 @@
+package io.tierlog.systemtests.history.checker;
+
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.event.Event.Send;
+import java.util.stream.LongStream;
+
+/**
+ * Checks that the gaps of one partition skip only records that a loss of disks has left without a copy. That a loss
+ * outside a gap is a violation, and that no offset is used again, is the subject of {@link RecordCheck}.
+ */
+final class LossCheck {
+    private final PartitionHistory partition;
+    private final CheckReport report;
+
+    LossCheck(PartitionHistory partition, CheckReport report) {
+        this.partition = partition;
+        this.report = report;
+    }
+
+    /** Also removes the lost records from the partition's log, since no later answer depends on them. */
+    void checkGaps() {
+        long previousGapNanos = 0;
+        for (Event.Gap gap : partition.gaps) {
+            Event.DiskLoss loss = null;
+            for (Event.DiskLoss candidate : partition.diskLosses) {
+                if (previousGapNanos < candidate.timeNanos() && candidate.timeNanos() < gap.timeNanos()) {
+                    loss = candidate;
+                }
+            }
+            for (long offset = gap.startOffset(); offset < gap.endOffset(); offset++) {
+                Send send = partition.findRecord(offset);
+                if (send != null && (loss == null || hasCopy(loss, offset, send))) {
+                    report.addViolation(
+                            ViolationKind.SURVIVING_COPY_GIVEN_UP,
+                            gap.timeNanos(),
+                            "%s: %s skips offset=%d, which had a copy after %s: %s"
+                                    .formatted(partition.partition, gap, offset, loss, send));
+                }
+            }
+            report.addCount(HistoryChecker.GAPS, 1);
+            LongStream.range(gap.startOffset(), gap.endOffset())
+                    .filter(offset -> partition.findRecord(offset) != null)
+                    .forEach(offset -> {
+                        partition.log.set((int) offset, null);
+                        report.addCount(HistoryChecker.LOST_RECORDS, 1);
+                    });
+            previousGapNanos = gap.timeNanos();
+        }
+    }
+
+    private boolean hasCopy(Event.DiskLoss loss, long offset, Send send) {
+        return offset < loss.bucketEndOffset()
+                || partition.storedRecords.stream()
+                        .anyMatch(stored -> stored.timeNanos() == loss.timeNanos()
+                                && offset >= stored.firstOffset()
+                                && offset - stored.firstOffset() < stored.recordIds().length
+                                && stored.recordIds()[(int) (offset - stored.firstOffset())] == send.recordId());
+    }
+}
