@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** One local replica: it joins the log, its replication, its tiering and its clients. Owned by the shard's event loop. */
 final class Replica implements PartitionReplication.Listener {
     private final int brokerId;
-    private final NodeEnvironment environment;
+
     private final EventLoop loop;
     private final AppendQueue appendQueue;
     private final LocalLog log;
@@ -43,7 +43,7 @@ final class Replica implements PartitionReplication.Listener {
             Topic topic,
             Partition partition) {
         this.brokerId = brokerId;
-        this.environment = environment;
+
         this.loop = loop;
         this.appendQueue = appendQueue;
         this.log = log;
@@ -120,7 +120,7 @@ final class Replica implements PartitionReplication.Listener {
 
     @Override
     public void onLeadershipStarted(PartitionLeader leader) {
-        writer = new PartitionWriter(environment, loop, served, log, tiering, leader, appendQueue);
+        writer = new PartitionWriter(loop, served, log, tiering, leader, appendQueue);
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
     }
@@ -159,6 +159,11 @@ final class Replica implements PartitionReplication.Listener {
     @Override
     public void onLeaderSynced() {
         Objects.requireNonNull(writer).acknowledgeSynced();
+    }
+
+    @Override
+    public void onOpenSegmentDamaged() {
+        tiering.closeSegmentBelow(log.getEndOffset());
     }
 
     @Override

@@ -54,6 +54,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         /** Reports a completed sync of the leader's log. */
         void onLeaderSynced();
 
+        /** Requires the leader's open segment to be closed at once, because only a closed one can be repaired. */
+        void onOpenSegmentDamaged();
+
         /** Reports that a segment was closed or found damaged. */
         void onSegmentsChanged();
 
@@ -180,7 +183,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         }
         // Only a closed segment can be repaired, and only the leader decides where a segment ends.
         if (role instanceof Role.Leader && !segment.isClosed()) {
-            log.closeSegment();
+            listener.onOpenSegmentDamaged();
         } else if (role instanceof Role.Follower && !segment.isClosed()) {
             stopRole();
             discardDamagedSegment(segment.getStartOffset(), getState().leaderEpoch());
@@ -402,7 +405,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                     });
             return false;
         }
-        log.closeSegment();
+        listener.onOpenSegmentDamaged();
         log.advanceHighWatermark(endOffset);
         uploadingForRecovery = true;
         listener.onRecoveryUploadStarted(state.leaderEpoch());

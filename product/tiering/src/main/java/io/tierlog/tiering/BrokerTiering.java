@@ -11,6 +11,7 @@ import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.scrub.Scrubber;
+import io.tierlog.tiering.segment.EarlyCloseBudget;
 import io.tierlog.tiering.upload.ObjectRepair;
 import io.tierlog.tiering.upload.UploadClient;
 import io.tierlog.tiering.upload.UploadResources;
@@ -72,7 +73,8 @@ public final class BrokerTiering {
                 uploadResources,
                 uploadClient,
                 scrubber,
-                environment.metrics());
+                new EarlyCloseBudget(diskMonitor::getCapacityBytes),
+                environment);
     }
 
     /** Returns the tiering of the shard that runs on {@code loop}. */

@@ -1,6 +1,6 @@
 package io.tierlog.tiering;
 
-import io.tierlog.common.Metrics;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
@@ -12,6 +12,8 @@ import io.tierlog.tiering.retention.LocalEviction;
 import io.tierlog.tiering.retention.RemoteRetention;
 import io.tierlog.tiering.scrub.ReplicaScrubber;
 import io.tierlog.tiering.scrub.Scrubber;
+import io.tierlog.tiering.segment.EarlyCloseBudget;
+import io.tierlog.tiering.segment.SegmentCloser;
 import io.tierlog.tiering.upload.LeaderUploads;
 import io.tierlog.tiering.upload.UploadClient;
 import io.tierlog.tiering.upload.UploadResources;
@@ -26,6 +28,8 @@ final class PartitionComponents {
     private final UploadResources uploadResources;
     private final UploadClient uploadClient;
     private final Scrubber scrubber;
+    private final NodeEnvironment environment;
+    private final EarlyCloseBudget earlyCloseBudget;
     private final LongAdder evictedBytes;
 
     PartitionComponents(
@@ -36,7 +40,10 @@ final class PartitionComponents {
             UploadResources uploadResources,
             UploadClient uploadClient,
             Scrubber scrubber,
-            Metrics metrics) {
+            EarlyCloseBudget earlyCloseBudget,
+            NodeEnvironment environment) {
+        this.environment = environment;
+        this.earlyCloseBudget = earlyCloseBudget;
         this.controller = controller;
         this.health = health;
         this.retryPolicy = retryPolicy;
@@ -44,16 +51,21 @@ final class PartitionComponents {
         this.uploadResources = uploadResources;
         this.uploadClient = uploadClient;
         this.scrubber = scrubber;
-        this.evictedBytes = metrics.createCounter(
-                "tiering_evicted_bytes_total", "Bytes of local segments deleted after their upload.");
+        this.evictedBytes = environment
+                .metrics()
+                .createCounter("tiering_evicted_bytes_total", "Bytes of local segments deleted after their upload.");
     }
 
     ReplicaReader createReader(TieringInputs replica, PeerReader peers) {
         return new ReplicaReader(retryPolicy, health, coldReads, peers, replica);
     }
 
-    LocalEviction createEviction(TieringInputs replica) {
-        return new LocalEviction(health, retryPolicy, coldReads, replica, evictedBytes);
+    SegmentCloser createCloser(TieringInputs replica, Runnable closeListener) {
+        return new SegmentCloser(environment.clock(), environment.random(), earlyCloseBudget, replica, closeListener);
+    }
+
+    LocalEviction createEviction(TieringInputs replica, SegmentCloser closer) {
+        return new LocalEviction(health, retryPolicy, coldReads, replica, closer, evictedBytes);
     }
 
     ReplicaScrubber createScrubber(TieringInputs replica) {

@@ -32,6 +32,12 @@ public interface PartitionTiering {
 
     void stopLeading();
 
+    /** Precedes each append of the leader, and closes the open segment if {@code sizeBytes} do not fit. It is on the hot path. */
+    void prepareAppend(int sizeBytes);
+
+    /** Closes the leader's segment that holds the record before {@code endOffset}, if it is open. */
+    void closeSegmentBelow(long endOffset);
+
     /** Reports a higher high watermark, or a newly closed or damaged segment. It is on the hot path and must be cheap. */
     void onLogChanged();
 

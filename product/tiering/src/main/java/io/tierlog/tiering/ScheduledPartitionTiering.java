@@ -23,9 +23,8 @@ import io.tierlog.tiering.retention.RemoteRetention;
 import io.tierlog.tiering.retention.RetentionPreview;
 import io.tierlog.tiering.scrub.ReplicaScrubber;
 import io.tierlog.tiering.scrub.ScrubbedReplica;
+import io.tierlog.tiering.segment.SegmentCloser;
 import io.tierlog.tiering.upload.LeaderUploads;
-import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,10 +35,6 @@ import org.jspecify.annotations.Nullable;
  * only requests an evaluation, in which each part compares the log with the metadata and starts what is due.
  */
 final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedReplica {
-    private static final long LARGE_SEGMENT_CLOSE_INTERVAL_NANOS =
-            Duration.ofMillis(250).toNanos();
-    private static final long SMALL_SEGMENT_CLOSE_INTERVAL_NANOS =
-            Duration.ofSeconds(10).toNanos();
 
     private record Leadership(LeaderUploads uploads, RemoteRetention retention) {}
 
@@ -52,6 +47,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     private final PartitionComponents components;
     private final PartitionId partitionId;
     private final ReplicaReader reader;
+    private final SegmentCloser closer;
     private final LocalEviction eviction;
     private final ReplicaScrubber scrubber;
     private final WriteThrottle throttle;
@@ -61,8 +57,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     private @Nullable Leadership leadership;
     private long reportedBacklogBytes;
     private float isrPressure;
-    private long lastEarlyCloseNanos;
-    private boolean earlyCloseScheduled;
+
     private boolean logChanged;
     private boolean epochMarkerCommitted;
     private boolean closed;
@@ -84,10 +79,11 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         this.coldReads = coldReads;
         this.components = components;
         this.partitionId = log.getPartitionId();
-        this.lastEarlyCloseNanos = clock.getMonotonicNanos();
-        this.throttle = new WriteThrottle(lastEarlyCloseNanos);
+
+        this.throttle = new WriteThrottle(clock.getMonotonicNanos());
         this.reader = components.createReader(this, peers);
-        this.eviction = components.createEviction(this);
+        this.closer = components.createCloser(this, this::onLogChanged);
+        this.eviction = components.createEviction(this, closer);
         this.scrubber = components.createScrubber(this);
     }
 
@@ -95,6 +91,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     public void updateMetadata(Topic newTopic, RemoteLog newRemoteLog) {
         topic = newTopic;
         remoteLog = newRemoteLog;
+        closer.onMetadataChanged();
         requestEvaluation();
     }
 
@@ -122,9 +119,20 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         epochMarkerCommitted = false;
         if (leadership != null) {
             leadership.uploads().stopUploads();
+            closer.stopLeading();
             leadership = null;
             isrPressure = 0;
         }
+    }
+
+    @Override
+    public void prepareAppend(int sizeBytes) {
+        closer.prepareAppend(sizeBytes);
+    }
+
+    @Override
+    public void closeSegmentBelow(long endOffset) {
+        closer.closeSegmentBelow(endOffset);
     }
 
     @Override
@@ -276,49 +284,16 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         reportBacklog(eviction.computeBacklogBytes());
         if (leadership != null) {
             throttle.updateRate(nowNanos);
-            closeSegmentEarly(nowNanos);
+            closer.applyPressure(Math.max(isrPressure, shard.getDiskPressure()), computeBacklogShare() >= 0.5);
             leadership.uploads().evaluateState();
             deadlineMs = Math.min(deadlineMs, leadership.retention().evaluateState(reportedBacklogBytes));
         }
-        LocalSegment openSegment = findOpenSegment();
+        LocalSegment openSegment = closer.findOpenSegment();
         backlogAge.recordBacklog(
                 remoteLog.endOffset(),
                 openSegment != null ? openSegment.getStartOffset() : log.getEndOffset(),
                 nowNanos);
         shard.setDeadline(this, deadlineMs);
-    }
-
-    /**
-     * Makes the open segment uploadable under pressure, unless closed segments are still waiting. Small segments free
-     * little and cost requests, so they are closed only when producers are throttled, and rarely.
-     */
-    private void closeSegmentEarly(long nowNanos) {
-        float pressure = Math.max(isrPressure, shard.getDiskPressure());
-        LocalSegment segment = pressure < DiskMonitor.UPLOAD_PRIORITY_PRESSURE ? null : findOpenSegment();
-        if (segment == null || segment.getStartOffset() > remoteLog.endOffset()) {
-            return;
-        }
-        boolean large = computeBacklogShare() >= 0.5;
-        if (!large && pressure < DiskMonitor.THROTTLE_PRESSURE) {
-            return;
-        }
-        long intervalNanos = large ? LARGE_SEGMENT_CLOSE_INTERVAL_NANOS : SMALL_SEGMENT_CLOSE_INTERVAL_NANOS;
-        long remainingNanos = intervalNanos - (nowNanos - lastEarlyCloseNanos);
-        if (remainingNanos <= 0) {
-            lastEarlyCloseNanos = nowNanos;
-            log.closeSegment();
-        } else if (!earlyCloseScheduled) {
-            earlyCloseScheduled = true;
-            loop.schedule(remainingNanos, () -> {
-                earlyCloseScheduled = false;
-                requestEvaluation();
-            });
-        }
-    }
-
-    private @Nullable LocalSegment findOpenSegment() {
-        List<LocalSegment> segments = log.getSegments();
-        return segments.isEmpty() || segments.getLast().isClosed() ? null : segments.getLast();
     }
 
     /** Returns this replica's backlog relative to the broker's mean, at most 1. */

@@ -5,13 +5,11 @@ import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.LocalLog;
-import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.PartitionTiering;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,14 +31,13 @@ public final class PartitionWriter {
     private final PartitionTiering tiering;
     private final PartitionLeader leader;
     private final AppendQueue appendQueue;
-    private final SegmentRoller roller;
+
     private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
     private final ArrayDeque<AppendOperation> awaitingSync = new ArrayDeque<>(0);
     private @Nullable Timer writeStopTimer;
     private boolean tickRequested;
 
     public PartitionWriter(
-            NodeEnvironment environment,
             EventLoop loop,
             ServedPartition partition,
             LocalLog log,
@@ -53,12 +50,6 @@ public final class PartitionWriter {
         this.tiering = tiering;
         this.leader = leader;
         this.appendQueue = appendQueue;
-        this.roller = new SegmentRoller(
-                environment,
-                loop,
-                log,
-                tiering::onLogChanged,
-                partition.getTopic().config());
     }
 
     /** Appends the batch of {@code operation}, or finds its original if it is a retry; throws if it is refused. */
@@ -75,7 +66,7 @@ public final class PartitionWriter {
         int sizeBytes = batch.readableBytes();
         int delayMs = admitWrite(sizeBytes);
         long baseOffset = log.getEndOffset();
-        roller.prepareAppend(sizeBytes);
+        tiering.prepareAppend(sizeBytes);
         leader.appendBatch(batch);
         appendQueue.countAppend(sizeBytes, log.getEndOffset() - baseOffset);
         operation.setAppended(
@@ -122,10 +113,7 @@ public final class PartitionWriter {
 
     /** Closes the segment that holds the record before {@code endOffset}, if it is open. */
     public void closeSegmentBelow(long endOffset) {
-        LocalSegment segment = log.findSegment(endOffset - 1);
-        if (segment != null && !segment.isClosed()) {
-            roller.closeSegment();
-        }
+        tiering.closeSegmentBelow(endOffset);
     }
 
     /** Proposes to record that every committed record is uploaded, unless another record is appended first. */
@@ -155,7 +143,7 @@ public final class PartitionWriter {
     }
 
     public void onMetadataChanged() {
-        roller.updateConfig(partition.getTopic().config());
+
         if (!awaitingCommit.isEmpty() && !leader.hasMinimumIsr()) {
             failOperations(awaitingCommit, createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND));
         }
@@ -172,7 +160,7 @@ public final class PartitionWriter {
 
     /** Fails every waiting acknowledgement, because the next leader may or may not have its batch. */
     public void closeWriter() {
-        roller.cancelTimer();
+
         cancelWriteStop();
         if (!awaitingCommit.isEmpty() || !awaitingSync.isEmpty()) {
             RequestException failure = partition.createNotLeaderException();

@@ -11,6 +11,7 @@ import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.segment.SegmentCloser;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,6 +27,7 @@ public final class LocalEviction {
 
     private final TieringInputs replica;
     private final LocalLog log;
+    private final SegmentCloser closer;
     private final StoreHealth storeHealth;
     private final LoadedPage loadedPage;
     private final LongAdder evictedBytes;
@@ -50,7 +52,9 @@ public final class LocalEviction {
             RetryPolicy retryPolicy,
             ColdReads coldReads,
             TieringInputs replica,
+            SegmentCloser closer,
             LongAdder evictedBytes) {
+        this.closer = closer;
         this.replica = replica;
         this.log = replica.getLog();
         this.storeHealth = storeHealth;
@@ -143,9 +147,7 @@ public final class LocalEviction {
     }
 
     private long deleteSegment(LocalSegment segment) {
-        if (!segment.isClosed()) {
-            log.closeSegment();
-        }
+        closer.closeSegmentBelow(segment.getEndOffset());
         long sizeBytes = log.getSizeBytes();
         log.deleteSegmentsBelow(segment.getEndOffset());
         long freedBytes = sizeBytes - log.getSizeBytes();
@@ -191,10 +193,8 @@ public final class LocalEviction {
             matchedBytes += segment.getSizeBytes();
         }
         loadedPage.discardEntries();
-        if (!segments.isEmpty()
-                && matches.size() == segments.size()
-                && !segments.getLast().isClosed()) {
-            log.closeSegment();
+        if (!matches.isEmpty()) {
+            closer.closeSegmentBelow(matches.getLast().endOffset());
         }
     }
 

@@ -1,0 +1,183 @@
+package io.tierlog.tiering.segment;
+
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.pressure.DiskMonitor;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the open segment of one replica closes. The leader closes it by size, by age, for a flush or a repair, and
+ * under disk pressure. A follower copies those boundaries from the replication stream, which marks one only with the next
+ * batch; until then it closes a segment when the remote chain has it. Owned by the shard's event loop.
+ */
+public final class SegmentCloser {
+    private static final long LARGE_SEGMENT_INTERVAL_NANOS =
+            Duration.ofMillis(250).toNanos();
+    private static final long SMALL_SEGMENT_INTERVAL_NANOS =
+            Duration.ofSeconds(10).toNanos();
+
+    /** Bounds the rate of objects of a topic with a very short {@code retention.ms}. */
+    private static final long MIN_RETENTION_LIFETIME_MS = 15_000;
+
+    /** Keeps the deadline of an effectively infinite {@code segment.ms} from overflowing. */
+    private static final long MAX_LIFETIME_MS = Duration.ofDays(36_500).toMillis();
+
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final EarlyCloseBudget earlyCloseBudget;
+    private final TieringInputs replica;
+    private final LocalLog log;
+    private final Runnable closeListener;
+    private @Nullable Timer ageTimer;
+    private long segmentStartNanos;
+    private long lifetimeMs;
+    private double jitterFraction;
+    private long lastEarlyCloseNanos;
+    private boolean earlyCloseScheduled;
+
+    /** This replica's part of {@code earlyCloseBudget}, until the remote chain reaches {@code reservedEndOffset}. */
+    private long reservedBytes;
+
+    private long reservedEndOffset;
+
+    public SegmentCloser(
+            Clock clock,
+            RandomGenerator random,
+            EarlyCloseBudget earlyCloseBudget,
+            TieringInputs replica,
+            Runnable closeListener) {
+        this.clock = clock;
+        this.random = random;
+        this.earlyCloseBudget = earlyCloseBudget;
+        this.replica = replica;
+        this.log = replica.getLog();
+        this.closeListener = closeListener;
+        this.lastEarlyCloseNanos = clock.getMonotonicNanos();
+    }
+
+    public @Nullable LocalSegment findOpenSegment() {
+        List<LocalSegment> segments = log.getSegments();
+        LocalSegment last = segments.isEmpty() ? null : segments.getLast();
+        return last == null || last.isClosed() ? null : last;
+    }
+
+    /** Closes the open segment if a batch of {@code sizeBytes} does not fit, and starts the timer of a new segment. */
+    public void prepareAppend(int sizeBytes) {
+        LocalSegment segment = findOpenSegment();
+        if (segment != null) {
+            if (segment.getSizeBytes() + sizeBytes
+                    <= replica.getTopic().config().segmentBytes()) {
+                return;
+            }
+            closeSegment();
+        }
+        segmentStartNanos = clock.getMonotonicNanos();
+        jitterFraction = random.nextDouble();
+        scheduleAgeTimer();
+    }
+
+    /** Closes the segment that holds the record before {@code endOffset}, if it is open. */
+    public void closeSegmentBelow(long endOffset) {
+        LocalSegment segment = findOpenSegment();
+        if (segment != null && segment.getStartOffset() < endOffset) {
+            closeSegment();
+        }
+    }
+
+    /** Applies the replica's current settings and remote end offset. */
+    public void onMetadataChanged() {
+        if (ageTimer != null && lifetimeMs != computeLifetimeMs()) {
+            scheduleAgeTimer();
+        }
+        if (replica.getRemoteLog().endOffset() >= reservedEndOffset) {
+            releaseReservation();
+        }
+    }
+
+    public void stopLeading() {
+        cancelAgeTimer();
+        releaseReservation();
+    }
+
+    /**
+     * Makes the leader's open segment uploadable under {@code pressure}, unless closed segments are still waiting. A segment
+     * that is not {@code large} frees little and costs requests, so it is closed only while producers are throttled, and rarely.
+     */
+    public void applyPressure(float pressure, boolean large) {
+        boolean throttled = pressure >= DiskMonitor.THROTTLE_PRESSURE;
+        LocalSegment segment = pressure < DiskMonitor.UPLOAD_PRIORITY_PRESSURE ? null : findOpenSegment();
+        if (segment == null || segment.getStartOffset() > replica.getRemoteLog().endOffset() || !(large || throttled)) {
+            return;
+        }
+        long nowNanos = clock.getMonotonicNanos();
+        long remainingNanos = (large ? LARGE_SEGMENT_INTERVAL_NANOS : SMALL_SEGMENT_INTERVAL_NANOS)
+                - (nowNanos - lastEarlyCloseNanos);
+        if (remainingNanos <= 0 && (throttled || tryReserve(segment))) {
+            lastEarlyCloseNanos = nowNanos;
+            closeSegment();
+        } else if (!earlyCloseScheduled) {
+            earlyCloseScheduled = true;
+            replica.getEventLoop().schedule(remainingNanos > 0 ? remainingNanos : LARGE_SEGMENT_INTERVAL_NANOS, () -> {
+                earlyCloseScheduled = false;
+                replica.requestEvaluation();
+            });
+        }
+    }
+
+    private void closeSegment() {
+        cancelAgeTimer();
+        log.closeSegment();
+        closeListener.run();
+    }
+
+    private boolean tryReserve(LocalSegment segment) {
+        releaseReservation();
+        if (!earlyCloseBudget.tryReserve(segment.getSizeBytes())) {
+            return false;
+        }
+        reservedBytes = segment.getSizeBytes();
+        reservedEndOffset = segment.getEndOffset();
+        return true;
+    }
+
+    private void releaseReservation() {
+        if (reservedBytes > 0) {
+            earlyCloseBudget.releaseBytes(reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+
+    /** Retention counts from the upload, so a segment must not stay open for much longer than {@code retention.ms}. */
+    private long computeLifetimeMs() {
+        Topic topic = replica.getTopic();
+        TopicConfig config = topic.config();
+        long segmentMs = Math.min(config.segmentMs(), MAX_LIFETIME_MS);
+        long jitteredMs = segmentMs - (long) (jitterFraction * Math.min(config.segmentJitterMs(), segmentMs));
+        return topic.getPolicy().appliesRetention() && config.retentionMs() >= 0
+                ? Math.min(jitteredMs, Math.max(config.retentionMs(), MIN_RETENTION_LIFETIME_MS))
+                : jitteredMs;
+    }
+
+    private void scheduleAgeTimer() {
+        cancelAgeTimer();
+        lifetimeMs = computeLifetimeMs();
+        long delayNanos = TimeUnit.MILLISECONDS.toNanos(lifetimeMs) - (clock.getMonotonicNanos() - segmentStartNanos);
+        ageTimer = replica.getEventLoop().schedule(Math.max(delayNanos, 0), this::closeSegment);
+    }
+
+    private void cancelAgeTimer() {
+        if (ageTimer != null) {
+            ageTimer.cancel();
+            ageTimer = null;
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.segment;
+
+import org.jspecify.annotations.NullMarked;
