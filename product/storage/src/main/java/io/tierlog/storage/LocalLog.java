@@ -60,13 +60,13 @@ public interface LocalLog {
      * Checks a validated batch against its producer's state.
      *
      * @return the original of a retried batch, or null if the batch is new or has no producer id
-     * @throws RequestException for a stale producer epoch, a sequence gap, an unknown producer, or the retry of a
-     *     committed batch whose offset is no longer known
+     * @throws RequestException for a stale producer epoch, a sequence gap, or the retry of a committed batch whose offset is
+     *     no longer known; a retriable one for the first attempt of a producer whose state may have been lost
      */
     @Nullable
     AppendedBatch checkSequence(ByteBuf batch);
 
-    /** Copies one validated batch to the end of the log, with the next offsets and the last epoch in its header. */
+    /** Copies one validated batch to the end of the log, with the next offsets and the last epoch in its header. A log append time below that of an earlier batch is first raised to it in {@code batch}. */
     void appendAsLeader(ByteBuf batch);
 
     /**
@@ -134,7 +134,12 @@ public interface LocalLog {
      * Returns the producer state at {@code offset}, a batch boundary from the start offset to the end offset. It omits
      * batches that can no longer be retried, so its bytes depend on the time of the call.
      */
-    CompletableFuture<byte[]> readProducerSnapshot(long offset);
+    default CompletableFuture<byte[]> readProducerSnapshot(long offset) {
+        return readProducerSnapshot(offset, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #readProducerSnapshot(long)}, with the newest {@code maxBatchCount} batches; other producers count as expired. */
+    CompletableFuture<byte[]> readProducerSnapshot(long offset, int maxBatchCount);
 
     /** Deletes the closed segments that end at or below {@code offset}, which the caller has seen committed remotely. */
     void deleteSegmentsBelow(long offset);

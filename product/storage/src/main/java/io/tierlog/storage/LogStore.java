@@ -33,6 +33,12 @@ public interface LogStore {
     /** Sets the cluster time, by which idle producers expire. */
     void setClusterTimeMs(long clusterTimeMs);
 
+    /**
+     * Sets the lowest producer id that cannot have written to a deleted topic. A producer below it may continue its sequence in a
+     * log that has no state for it.
+     */
+    void setFirstTrackedProducerId(long producerId);
+
     /** Writes a checkpoint of everything appended so far, which shortens the next start-up. */
     CompletableFuture<Void> writeCheckpoint();
 }

@@ -11,7 +11,7 @@ import java.time.Duration;
  *
  * @param directory the data directory, as an absolute path
  * @param producerExpiration the cluster time after which an idle producer's state is removed
- * @param maxProducers the number of producers per partition above which the longest idle ones expire early
+ * @param producerStateBytes the heap for the producer state of all shards, above which the longest idle producers expire early
  */
 public record StorageConfig(
         Path directory,
@@ -20,14 +20,13 @@ public record StorageConfig(
         SegmentFileConfig segmentFiles,
         SpareFileConfig spareFiles,
         Duration producerExpiration,
-        int maxProducers) {
+        long producerStateBytes) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
-    private static final int DEFAULT_MAX_PRODUCERS = 250_000;
 
     public StorageConfig {
         checkMinimum("shardCount", shardCount, 1);
-        checkMinimum("maxProducers", maxProducers, 1);
+        checkMinimum("producerStateBytes", producerStateBytes, 1);
     }
 
     /** Returns the production defaults within the shares of {@code budget}. */
@@ -52,7 +51,7 @@ public record StorageConfig(
                         /* maxBytes= */ Long.MAX_VALUE,
                         /* expiration= */ Duration.ofSeconds(60)),
                 producerExpiration,
-                DEFAULT_MAX_PRODUCERS);
+                budget.heap().producerStateBytes());
     }
 
     /** Returns tiny sizes, with which a simulation reaches every limit after a few small batches. */
@@ -74,7 +73,7 @@ public record StorageConfig(
                 new SpareFileConfig(
                         /* minFileBytes= */ KIB, /* maxBytes= */ 256 * KIB, /* expiration= */ Duration.ofSeconds(10)),
                 producerExpiration,
-                DEFAULT_MAX_PRODUCERS);
+                /* producerStateBytes= */ 4 * MIB);
     }
 
     /** Returns the largest batch that the tail cache accepts: 16 MiB or more with the production defaults. */
@@ -101,7 +100,7 @@ public record StorageConfig(
                 segmentFiles,
                 spareFiles.limitSize(capacityBytes / 16),
                 producerExpiration,
-                maxProducers);
+                producerStateBytes);
     }
 
     /** Returns this configuration with the layout of an existing WAL. */
@@ -113,6 +112,6 @@ public record StorageConfig(
                 segmentFiles,
                 spareFiles,
                 producerExpiration,
-                maxProducers);
+                producerStateBytes);
     }
 }

@@ -11,6 +11,8 @@ import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.simulatedio.PowerLossMode;
+import io.tierlog.storage.batch.BatchValidator;
+import io.tierlog.storage.batch.TimestampRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -126,23 +128,23 @@ class LogStoreTest {
 
     @Test
     void resetsAtomicallyWithASnapshotLargerThanTheTailCache() throws IOException {
-        for (int producerId = 0; producerId < 3000; producerId++) {
+        for (int producerId = 0; producerId < 20_000; producerId++) {
             fixture.simulation.runUntil(() -> fixture.store.hasAppendCapacity(100));
             fixture.log.appendAsLeader(TestBatches.createProducerBatch(producerId, 0, 0, 1));
         }
         fixture.simulation.await(fixture.store.writeCheckpoint());
-        byte[] snapshot = fixture.simulation.await(fixture.log.readProducerSnapshot(3000));
+        byte[] snapshot = fixture.simulation.await(fixture.log.readProducerSnapshot(20_000));
         assertThat(snapshot.length).isGreaterThan(2 * 64 * 1024);
-        LogPosition position = new LogPosition(9, 5000);
-        for (int operationCount = 1; fixture.log.getEndOffset() == 3000; operationCount++) {
+        LogPosition position = new LogPosition(9, 50_000);
+        for (int operationCount = 1; fixture.log.getEndOffset() == 20_000; operationCount++) {
             fixture.node.losePowerAtDiskOperation(operationCount, PowerLossMode.RANDOM);
             CompletableFuture<Void> reset = fixture.log.reset(position, snapshot);
             fixture.simulation.runUntil(() -> reset.isDone() || !fixture.node.isRunning());
             fixture.restartNode();
             assertThat(fixture.log.getSyncedPosition())
-                    .isIn(reset.isDone() ? position : new LogPosition(1, 3000), position);
-            assertThat(fixture.log.checkSequence(TestBatches.createProducerBatch(2999, 0, 0, 1)))
-                    .isEqualTo(new AppendedBatch(2999, 3000, 0));
+                    .isIn(reset.isDone() ? position : new LogPosition(1, 20_000), position);
+            assertThat(fixture.log.checkSequence(TestBatches.createProducerBatch(19_999, 0, 0, 1)))
+                    .isEqualTo(new AppendedBatch(19_999, 20_000, 0));
         }
     }
 
@@ -160,6 +162,21 @@ class LogStoreTest {
     }
 
     @Test
+    void neverLowersTheLogAppendTimeEvenAfterARestartWithoutSegments() throws IOException {
+        assertThat(appendWithLogAppendTime(5000)).isEqualTo(5000);
+        assertThat(appendWithLogAppendTime(4000)).isEqualTo(5000);
+        assertThat(fixture.readAllBatches()).isEqualTo(2);
+
+        byte[] snapshot = fixture.simulation.await(fixture.log.readProducerSnapshot(2));
+        fixture.simulation.await(fixture.log.reset(new LogPosition(1, 2), snapshot));
+        fixture.simulation.await(fixture.store.writeCheckpoint());
+        fixture.restartNode();
+
+        assertThat(appendWithLogAppendTime(3000)).isEqualTo(5000);
+        assertThat(appendWithLogAppendTime(6000)).isEqualTo(6000);
+    }
+
+    @Test
     void readsNoSegmentAtStartUp() throws IOException {
         for (int index = 0; index < 100; index++) {
             fixture.appendSynced(1, 10_000);
@@ -170,5 +187,16 @@ class LogStoreTest {
         fixture.restartNode();
         assertThat(fixture.log.getSegments()).hasSize(100);
         assertThat(fixture.disk.getReadBytes() - previousReadBytes).isLessThan(100_000);
+    }
+
+    /** Returns the timestamp of the stored batch. */
+    private long appendWithLogAppendTime(long timeMs) {
+        ByteBuf batch = TestBatches.createBatch(10);
+        new BatchValidator().validateBatch(batch, 1000, timeMs, TimestampRange.UNLIMITED);
+        long offset = fixture.log.getEndOffset();
+        fixture.appendSynced(batch);
+        ByteBuf stored = Unpooled.buffer();
+        fixture.log.findTailRange(offset, offset + 1, 1000).copyTo(stored);
+        return RecordBatches.getMaxTimestamp(stored, 0);
     }
 }

@@ -9,6 +9,7 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.runtime.system.SystemEnvironment;
+import io.tierlog.storage.directory.DiskStorage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -10,6 +10,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.storage.directory.DiskStorage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -120,7 +120,7 @@ class StorageDamageTest {
     void refusesANewerFormatAndChangesNothing(String fileName) throws IOException {
         Path path = fixture.findFiles("", fileName).getFirst();
         int magic = ByteBuffer.wrap(fixture.disk.getFileAccess().readFile(path)).getInt();
-        fixture.disk.getFileAccess().replaceFile(path, new BlobFormat(fileName, magic, 2).encode(new byte[0]));
+        fixture.disk.getFileAccess().replaceFile(path, new BlobFormat(fileName, magic, 99).encode(new byte[0]));
         List<Path> expectedPaths = fixture.disk.listFiles();
         assertThatThrownBy(fixture::restartNode).isInstanceOf(NewerVersionException.class);
         assertThat(fixture.disk.listFiles()).isEqualTo(expectedPaths);

@@ -168,7 +168,7 @@ class StorageModelTest {
                             /* maxBytes= */ random.nextInt(100_000),
                             /* expiration= */ Duration.ofSeconds(10)),
                     Duration.ofDays(7),
-                    1000);
+                    /* producerStateBytes= */ 4 << 20);
         }
 
         private void collectMetrics() {

@@ -1,7 +1,10 @@
 package io.tierlog.common.format;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * The envelope of small files and objects: {@code magic}, {@code version}, payload length, payload, and a CRC32C of all
@@ -21,11 +24,26 @@ public record BlobFormat(String name, int magic, int version) {
     public record Blob(int version, byte[] payload) {}
 
     public byte[] encode(byte[] payload) {
-        byte[] encoded = new byte[OVERHEAD_BYTES + payload.length];
-        ByteBuffer buffer = ByteBuffer.wrap(encoded);
-        buffer.putInt(magic).putInt(version).putInt(payload.length).put(payload);
-        buffer.putInt(computeChecksum(encoded));
-        return encoded;
+        ByteBuffer encoded = ByteBuffer.allocate(OVERHEAD_BYTES + payload.length);
+        encodeParts(List.of(payload)).forEach(encoded::put);
+        return encoded.array();
+    }
+
+    /** Returns the envelope around the concatenation of {@code payloadParts} as buffers, without copying the parts. */
+    public List<ByteBuffer> encodeParts(List<byte[]> payloadParts) {
+        int payloadBytes = Math.toIntExact(
+                payloadParts.stream().mapToLong(part -> part.length).sum());
+        List<ByteBuffer> buffers = new ArrayList<>();
+        buffers.add(ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(magic)
+                .putInt(version)
+                .putInt(payloadBytes)
+                .flip());
+        payloadParts.forEach(part -> buffers.add(ByteBuffer.wrap(part)));
+        CRC32C checksum = new CRC32C();
+        buffers.forEach(buffer -> checksum.update(buffer.duplicate()));
+        buffers.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, (int) checksum.getValue()));
+        return buffers;
     }
 
     /** Verifies {@code encoded}; {@code source} is its path or object key, for error messages. */

@@ -96,10 +96,20 @@ public interface Disk {
 
     /** Durably replaces a small file: after a power loss it has either the old or the new contents. */
     default void replaceFile(Path path, byte[] content) throws IOException {
+        replaceFile(path, List.of(ByteBuffer.wrap(content)));
+    }
+
+    /** Like {@link #replaceFile(Path, byte[])}, with the concatenation of {@code parts}, which it consumes. */
+    default void replaceFile(Path path, List<ByteBuffer> parts) throws IOException {
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
         try (DiskFile file = openFile(temporaryPath, Mode.WRITE)) {
             file.truncate(0);
-            file.write(ByteBuffer.wrap(content), 0);
+            long position = 0;
+            for (ByteBuffer part : parts) {
+                int length = part.remaining();
+                file.write(part, position);
+                position += length;
+            }
             file.sync();
         }
         rename(temporaryPath, path);

@@ -5,7 +5,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.replication.protocol.EpochHistory;
 import io.tierlog.storage.LocalLog;
-import io.tierlog.storage.producer.ProducerTable;
+import io.tierlog.storage.producer.ProducerCodec;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,7 +124,7 @@ public final class PartitionFollower {
         }
         try {
             // A reset that fails stops the broker, so the snapshot is checked first.
-            ProducerTable.decodeSnapshot(producerSnapshot);
+            ProducerCodec.decodeSnapshot(producerSnapshot);
         } catch (IOException e) {
             throw new CorruptDataException(
                     "Cannot reset partition=%s: %s".formatted(log.getPartitionId(), e.getMessage()));

@@ -82,7 +82,7 @@ final class PartitionAppend implements AppendCallback {
     public void onFailed(RequestException failure) {
         this.failure = failure;
         ProduceExchange owner = Objects.requireNonNull(exchange);
-        // After UNKNOWN_PRODUCER_ID, a Java producer starts a new epoch only if it is told the log start offset.
+        // As in Kafka, a refusal carries the log start offset, which producers use to explain a sequence error.
         if (partitionId != null) {
             Partition partition = owner.getImage().getPartition(partitionId);
             logStartOffset = partition == null ? -1 : partition.remoteLog().logStartOffset();

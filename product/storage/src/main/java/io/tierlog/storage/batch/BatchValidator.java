@@ -35,7 +35,7 @@ public final class BatchValidator {
             ByteBuf records, int maxMessageBytes, long logAppendTimeMs, TimestampRange allowedTimestamps) {
         int index = records.readerIndex();
         checkFraming(records, index, maxMessageBytes);
-        int actualCrc = computeCrc(records, index);
+        int actualCrc = computeCrc(records, index, crc);
         if (actualCrc != RecordBatches.getCrc(records, index)) {
             throw new RequestException(
                     Errors.CORRUPT_MESSAGE,
@@ -46,7 +46,14 @@ public final class BatchValidator {
         checkProducer(records, index);
         long maxTimestamp = checkRecords(records, index, maxMessageBytes, allowedTimestamps);
         boolean isCreateTime = logAppendTimeMs == CREATE_TIME;
-        setTimestamp(records, index, isCreateTime, isCreateTime ? maxTimestamp : logAppendTimeMs);
+        setTimestamp(records, index, isCreateTime, isCreateTime ? maxTimestamp : logAppendTimeMs, crc);
+    }
+
+    /** Raises the log append time of the validated {@code batch} to {@code minTimeMs}, if it is lower. */
+    public static void raiseLogAppendTime(ByteBuf batch, long minTimeMs) {
+        if (RecordBatches.getMaxTimestamp(batch, batch.readerIndex()) < minTimeMs) {
+            setTimestamp(batch, batch.readerIndex(), false, minTimeMs, new CRC32C());
+        }
     }
 
     private static void checkFraming(ByteBuf records, int index, int maxMessageBytes) {
@@ -147,18 +154,18 @@ public final class BatchValidator {
         return maxTimestamp;
     }
 
-    private void setTimestamp(ByteBuf records, int index, boolean isCreateTime, long maxTimestamp) {
+    private static void setTimestamp(ByteBuf records, int index, boolean isCreateTime, long maxTimestamp, CRC32C crc) {
         int attributes =
                 RecordBatches.getCodecId(records, index) | (isCreateTime ? 0 : RecordBatches.LOG_APPEND_TIME_FLAG);
         if (attributes != RecordBatches.getAttributes(records, index)
                 || maxTimestamp != RecordBatches.getMaxTimestamp(records, index)) {
             records.setShort(index + RecordBatches.ATTRIBUTES_INDEX, attributes);
             records.setLong(index + RecordBatches.MAX_TIMESTAMP_INDEX, maxTimestamp);
-            records.setInt(index + RecordBatches.CRC_INDEX, computeCrc(records, index));
+            records.setInt(index + RecordBatches.CRC_INDEX, computeCrc(records, index, crc));
         }
     }
 
-    private int computeCrc(ByteBuf records, int index) {
+    private static int computeCrc(ByteBuf records, int index, CRC32C crc) {
         int startIndex = index + RecordBatches.ATTRIBUTES_INDEX;
         int length = records.writerIndex() - startIndex;
         crc.reset();

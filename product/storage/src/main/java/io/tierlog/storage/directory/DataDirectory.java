@@ -114,7 +114,7 @@ public final class DataDirectory {
             disk.createDirectoriesDurably(walRoot);
             disk.createDirectoriesDurably(walDirectory);
             new WalFiles(disk, walDirectory, config.wal().fileBytes()).reserveFiles(0, 0);
-            Checkpoint.writeFile(disk, walDirectory, new Checkpoint(0, nextFileId, logs).encodePayload(0));
+            new Checkpoint(0, nextFileId, logs).copyState().writeFile(disk, walDirectory);
         }
         writeMetadata(metadata);
         return metadata;

@@ -1,6 +1,5 @@
 package io.tierlog.storage.log;
 
-import io.netty.buffer.ByteBuf;
 import io.tierlog.common.io.Disk;
 import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.wal.WalFiles;
@@ -14,6 +13,7 @@ final class CheckpointWriter {
     private final SegmentFileWriter segmentWriter;
     private final FileTaskQueue fileTasks;
     private final DiskTaskRunner runner;
+    private volatile long fileBytes;
 
     CheckpointWriter(
             Disk disk,
@@ -30,15 +30,29 @@ final class CheckpointWriter {
         this.runner = runner;
     }
 
+    /** Thread-safe. */
+    long getFileBytes() {
+        return fileBytes;
+    }
+
+    /** Encodes {@code copy} now, so that it does not retain replaced producer tables while the flushes finish. */
+    void startEncoding(CheckpointCopy copy) {
+        runner.runOrStop(
+                () -> fileBytes = copy.encodePayload().stream()
+                        .mapToLong(part -> part.length)
+                        .sum(),
+                () -> {});
+    }
+
     /** Syncs the segment writes that have been submitted, replaces the checkpoint, and frees the WAL below {@code position}. */
-    void writeCheckpoint(long position, ByteBuf payload, Runnable onCompletion) {
+    void writeCheckpoint(long position, CheckpointCopy copy, Runnable onCompletion) {
         fileTasks.submitTask(
                 () -> {
                     SegmentFileWriter.UnsyncedPaths paths = segmentWriter.takeUnsyncedPaths();
                     runner.runOrStop(
                             () -> {
                                 paths.syncAll(disk);
-                                Checkpoint.writeFile(disk, walDirectory, payload);
+                                copy.writeFile(disk, walDirectory);
                                 walFiles.recycleFiles(position);
                             },
                             onCompletion);

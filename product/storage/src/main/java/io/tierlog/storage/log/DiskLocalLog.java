@@ -13,7 +13,10 @@ import io.tierlog.storage.SegmentReader;
 import io.tierlog.storage.SegmentRepair;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.TailRange;
+import io.tierlog.storage.batch.BatchValidator;
+import io.tierlog.storage.producer.ProducerCodec;
 import io.tierlog.storage.producer.ProducerTable;
+import io.tierlog.storage.producer.ShardProducers;
 import io.tierlog.storage.segment.SegmentSummary;
 import io.tierlog.storage.wal.TailRing;
 import io.tierlog.storage.wal.WalWriter;
@@ -40,6 +43,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     private final SegmentFlusher flusher;
     private final SegmentAccess segmentAccess;
     private final SegmentChanges segmentChanges;
+    private final ShardProducers producers;
     private final LogState state;
     private final TailIndex tailIndex = new TailIndex();
     private @Nullable Listener listener;
@@ -64,6 +68,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
             SegmentFlusher flusher,
             SegmentAccess segmentAccess,
             SegmentChanges segmentChanges,
+            ShardProducers producers,
             int logId,
             LogState state) {
         this.config = config;
@@ -74,6 +79,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         this.flusher = flusher;
         this.segmentAccess = segmentAccess;
         this.segmentChanges = segmentChanges;
+        this.producers = producers;
         this.logId = logId;
         this.state = state;
     }
@@ -150,12 +156,15 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     @Override
     public @Nullable AppendedBatch checkSequence(ByteBuf batch) {
-        return state.getProducers().checkSequence(batch, batch.readerIndex());
+        return producers.checkSequence(state, batch, batch.readerIndex());
     }
 
     @Override
     public void appendAsLeader(ByteBuf batch) {
         checkAppendable(batch.readableBytes());
+        if (RecordBatches.hasLogAppendTime(batch, batch.readerIndex())) {
+            BatchValidator.raiseLogAppendTime(batch, state.getProducers().getLastLogAppendTimeMs());
+        }
         appendBatch(batch, batch.readerIndex());
     }
 
@@ -202,15 +211,15 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     @Override
     public CompletableFuture<Void> reset(LogPosition position, byte[] producerSnapshot) {
         checkWritable();
-        ProducerTable producers;
+        ProducerTable table;
         try {
-            producers = ProducerTable.decodeSnapshot(producerSnapshot);
+            table = ProducerCodec.decodeSnapshot(producerSnapshot);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
         pendingCutOffset = position.endOffset();
         CompletableFuture<Void> result = new CompletableFuture<>();
-        commitCut(new LogChange.Reset(position, producers), result);
+        commitCut(new LogChange.Reset(position, table), result);
         return result;
     }
 
@@ -255,12 +264,12 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     @Override
-    public CompletableFuture<byte[]> readProducerSnapshot(long offset) {
+    public CompletableFuture<byte[]> readProducerSnapshot(long offset, int maxBatchCount) {
         if (offset < state.getStartOffset() || offset > state.getEndOffset()) {
             return CompletableFuture.failedFuture(new IOException("offset=%d is outside [%d, %d] of partition=%s"
                     .formatted(offset, state.getStartOffset(), state.getEndOffset(), state.getPartitionId())));
         }
-        return CompletableFuture.completedFuture(state.getProducers().encodeSnapshot(offset, state.getHighWatermark()));
+        return owner.encodeSnapshot(state.getProducers().takeSnapshot(offset, state.getHighWatermark()), maxBatchCount);
     }
 
     @Override
@@ -326,8 +335,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         flusher.addUnflushedBatch(this, sizeBytes);
         tailIndex.addBatch(position, state.getEndOffset(), cachedPosition);
         state.addBatch(buffer, index, config.segmentFiles().indexIntervalBytes());
-        state.getProducers()
-                .addBatch(buffer, index, state.getHighWatermark(), owner.getClusterTimeMs(), config.maxProducers());
+        producers.addBatch(state, buffer, index);
         owner.addLogBytes(sizeBytes);
     }
 
@@ -346,9 +354,9 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
                 deleteFiles(state.truncateTo(truncate.position(), truncate.reopened()), false);
                 lowerSyncedPosition(getEndPosition());
             }
-            case LogChange.Reset(LogPosition position, ProducerTable producers) -> {
+            case LogChange.Reset(LogPosition position, ProducerTable table) -> {
                 cutTailIndex(0);
-                deleteFiles(state.resetTo(position, producers), false);
+                deleteFiles(state.resetTo(position, table), false);
                 lowerSyncedPosition(LogPosition.EMPTY);
             }
             case LogChange.DeleteSegments(long offset) -> deleteFiles(state.removeSegmentsBelow(offset), true);
@@ -359,6 +367,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
             }
         }
         owner.addLogBytes(state.getSizeBytes() - previousBytes);
+        producers.updateTable(state);
     }
 
     private LogPosition getEndPosition() {

@@ -7,6 +7,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.IdCodec;
+import io.tierlog.storage.producer.ProducerCodec;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.segment.SegmentSummary;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,8 @@ sealed interface LogChange {
                 }
             }
             case Reset(LogPosition position, ProducerTable producers) -> {
-                writePosition(output.writeByte(5), position);
-                producers.writeTo(output, Long.MAX_VALUE, position.endOffset());
+                writePosition(output.writeByte(8), position);
+                producers.takeSnapshot(Long.MAX_VALUE, position.endOffset()).writeTo(output);
             }
             case DeleteSegments(long offset) -> output.writeByte(6).writeLong(offset);
             case Delete() -> output.writeByte(7);
@@ -61,9 +62,10 @@ sealed interface LogChange {
             case 2 -> new EpochMarker(input.readInt());
             case 3 -> new CloseSegment();
             case 4 -> new Truncate(readPosition(input), input.readBoolean() ? SegmentSummary.readFrom(input) : null);
-            case 5 -> new Reset(readPosition(input), ProducerTable.readFrom(input));
+            case 5 -> new Reset(readPosition(input), ProducerCodec.readTable(input, 1));
             case 6 -> new DeleteSegments(input.readLong());
             case 7 -> new Delete();
+            case 8 -> new Reset(readPosition(input), ProducerCodec.readTable(input, ProducerCodec.VERSION));
             default -> throw new CorruptDataException("A log change has an unknown type=" + type);
         };
     }

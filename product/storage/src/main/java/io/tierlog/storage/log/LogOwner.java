@@ -1,6 +1,8 @@
 package io.tierlog.storage.log;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.storage.producer.ProducerSnapshot;
+import java.util.concurrent.CompletableFuture;
 
 /** What the logs of one shard share: their identifiers, the order of their changes, and the size of all of them. */
 interface LogOwner {
@@ -9,7 +11,8 @@ interface LogOwner {
     /** Replay allocates the same ids as the original run, because it creates the same segments in the same order. */
     long allocateFileId();
 
-    long getClusterTimeMs();
+    /** Encodes at most {@code maxBatchCount} batches of {@code snapshot}; a large one on a worker. Completes on the event loop. */
+    CompletableFuture<byte[]> encodeSnapshot(ProducerSnapshot snapshot, int maxBatchCount);
 
     void appendChange(int logId, LogChange change);
 

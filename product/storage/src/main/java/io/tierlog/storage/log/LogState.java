@@ -9,7 +9,10 @@ import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.IdCodec;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.producer.ProducerCodec;
+import io.tierlog.storage.producer.ProducerSnapshot;
 import io.tierlog.storage.producer.ProducerTable;
+import io.tierlog.storage.producer.ShardProducers;
 import io.tierlog.storage.segment.SegmentFile;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.nio.file.Path;
@@ -20,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything about one log that a checkpoint stores. It performs no I/O. */
-public final class LogState {
+public final class LogState implements ShardProducers.TableOwner {
     private final PartitionId partitionId;
     private final Path directory;
     private final List<Segment> segments = new ArrayList<>();
@@ -40,7 +43,7 @@ public final class LogState {
         this.directory = logsDirectory.resolve(partitionId.toString());
     }
 
-    static LogState readFrom(ByteBuf input, Path logsDirectory) throws CorruptDataException {
+    static LogState readFrom(ByteBuf input, int version, Path logsDirectory) throws CorruptDataException {
         LogState state = new LogState(IdCodec.readPartitionId(input), logsDirectory);
         state.endOffset = input.readLong();
         state.highWatermark = input.readLong();
@@ -54,10 +57,11 @@ public final class LogState {
             boolean isClosed = input.readBoolean();
             state.addSegment(fileId, SegmentSummary.readFrom(input), isClosed);
         }
-        state.producers = ProducerTable.readFrom(input);
+        state.producers = ProducerCodec.readTable(input, version);
         return state;
     }
 
+    @Override
     public PartitionId getPartitionId() {
         return partitionId;
     }
@@ -66,7 +70,8 @@ public final class LogState {
         return segments.stream().map(segment -> segment.getFile().getName()).toList();
     }
 
-    void writeTo(ByteBuf output) {
+    /** Writes all but the producers, and returns those, which follow in the stored form. */
+    ProducerSnapshot writeTo(ByteBuf output) {
         IdCodec.writePartitionId(output, partitionId);
         output.writeLong(endOffset).writeLong(highWatermark).writeInt(epochs.size());
         for (EpochStart epoch : epochs) {
@@ -77,7 +82,7 @@ public final class LogState {
             segment.getSummary()
                     .writeTo(output.writeLong(segment.getFile().getFileId()).writeBoolean(segment.isClosed()));
         }
-        producers.writeTo(output, endOffset, highWatermark);
+        return producers.takeSnapshot(endOffset, highWatermark);
     }
 
     Path getDirectory() {
@@ -96,7 +101,8 @@ public final class LogState {
         return epochs;
     }
 
-    ProducerTable getProducers() {
+    @Override
+    public ProducerTable getProducers() {
         return producers;
     }
 
@@ -108,7 +114,8 @@ public final class LogState {
         return endOffset;
     }
 
-    long getHighWatermark() {
+    @Override
+    public long getHighWatermark() {
         return highWatermark;
     }
 
@@ -203,7 +210,7 @@ public final class LogState {
         setEpochs(getEpochsUpTo(position));
         endOffset = position.endOffset();
         highWatermark = Math.min(highWatermark, endOffset);
-        producers.truncateAt(endOffset);
+        producers.truncateAt(endOffset, highWatermark);
         return removed;
     }
 

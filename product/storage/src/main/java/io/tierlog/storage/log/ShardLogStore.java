@@ -4,12 +4,14 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
 import io.tierlog.storage.StorageConfig;
-import io.tierlog.storage.producer.ProducerTable;
+import io.tierlog.storage.producer.ProducerSnapshot;
+import io.tierlog.storage.producer.ShardProducers;
 import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.segment.SegmentIo;
 import io.tierlog.storage.wal.TailRing;
@@ -30,8 +32,7 @@ import java.util.function.Function;
 
 /** The logs of one shard, with the WAL, the flusher and the checkpointer that they share. */
 public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listener, WalCheckpointer.Source {
-    /** Producers expire at most this fraction of their expiration time late. */
-    private static final int EXPIRATION_STEPS = 64;
+    private static final int MAX_INLINE_SNAPSHOT_ENTRIES = 4096;
 
     private final StorageConfig config;
     private final EventLoop loop;
@@ -43,6 +44,8 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     private final SegmentAccess segmentAccess;
     private final SegmentChanges segmentChanges;
     private final CachedRange cachedRange;
+    private final ShardProducers producers;
+    private final Worker snapshotWorker;
     private final Path logsDirectory;
     private final WalFiles walFiles;
     private final WalCheckpointer checkpointer;
@@ -55,10 +58,9 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     private SyncGroup openGroup = new SyncGroup();
 
     private SyncGroup sealedGroup = new SyncGroup();
-    private long clusterTimeMs = ProducerTable.UNKNOWN_TIME;
+
     private int nextLogId;
     private long nextFileId;
-    private long nextExpirationTimeMs = Long.MIN_VALUE;
 
     /** The largest size that has been refused since the waiters last ran, or -1. */
     private int refusedBytes = -1;
@@ -96,6 +98,9 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
                         .accept(new IOException("A write failed in " + config.directory(), error)));
         DiskTaskRunner checkpointRunner = createRunner.apply(threads.checkpointWorker());
         FileTaskQueue fileTasks = new FileTaskQueue(createRunner.apply(threads.segmentWorker()), environment.threads());
+        producers = new ShardProducers(
+                loop, config.producerExpiration(), config.producerStateBytes() / config.shardCount(), metrics);
+        snapshotWorker = threads.checkpointWorker();
         ring = new TailRing(disk, config);
         cachedRange = new CachedRange(ring, metrics);
         wal = new WalWriter(
@@ -220,16 +225,12 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
 
     @Override
     public void setClusterTimeMs(long timeMs) {
-        clusterTimeMs = timeMs;
-        if (timeMs >= nextExpirationTimeMs) {
-            long expirationMs = config.producerExpiration().toMillis();
-            nextExpirationTimeMs = timeMs + expirationMs / EXPIRATION_STEPS;
-            for (DiskLocalLog log : logs.values()) {
-                log.getState()
-                        .getProducers()
-                        .expireProducers(timeMs, expirationMs, log.getState().getHighWatermark());
-            }
-        }
+        producers.setClusterTimeMs(timeMs);
+    }
+
+    @Override
+    public void setFirstTrackedProducerId(long producerId) {
+        producers.setFirstTrackedId(producerId);
     }
 
     @Override
@@ -273,6 +274,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         logs.put(state.getPartitionId(), log);
         nextLogId = Math.max(nextLogId, logId + 1);
         addLogBytes(state.getSizeBytes());
+        producers.updateTable(state);
         return log;
     }
 
@@ -318,8 +320,10 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     }
 
     @Override
-    public long getClusterTimeMs() {
-        return clusterTimeMs;
+    public CompletableFuture<byte[]> encodeSnapshot(ProducerSnapshot snapshot, int maxBatchCount) {
+        return snapshot.getEntryCount() <= MAX_INLINE_SNAPSHOT_ENTRIES
+                ? CompletableFuture.completedFuture(snapshot.encodeSnapshot(maxBatchCount))
+                : Futures.completeOn(loop, snapshotWorker.submit(() -> snapshot.encodeSnapshot(maxBatchCount)));
     }
 
     @Override
@@ -358,7 +362,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
 
     private DiskLocalLog createLog(int logId, LogState state) {
         return new DiskLocalLog(
-                config, this, ring, wal, cachedRange, flusher, segmentAccess, segmentChanges, logId, state);
+                config, this, ring, wal, cachedRange, flusher, segmentAccess, segmentChanges, producers, logId, state);
     }
 
     private boolean hasSpace(int sizeBytes) {

@@ -1,6 +1,5 @@
 package io.tierlog.storage.log;
 
-import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class WalCheckpointer {
     /** A copied state. {@code ringPosition} and {@code filePosition} are the same frame boundary. */
     private record Snapshot(
-            long ringPosition, long filePosition, ByteBuf payload, List<CompletableFuture<Void>> requests) {}
+            long ringPosition, long filePosition, CheckpointCopy copy, List<CompletableFuture<Void>> requests) {}
 
     /** The logs whose state is written. */
     interface Source {
@@ -44,7 +43,6 @@ final class WalCheckpointer {
     private boolean isRunning;
     private boolean isDue;
     private @Nullable Timer timer;
-    private volatile int fileBytes;
 
     WalCheckpointer(
             WalConfig config,
@@ -74,7 +72,7 @@ final class WalCheckpointer {
 
     /** Thread-safe. */
     long getFileBytes() {
-        return fileBytes;
+        return writer.getFileBytes();
     }
 
     CompletableFuture<Void> requestCheckpoint() {
@@ -113,7 +111,7 @@ final class WalCheckpointer {
             unflushedSnapshot = null;
             writer.writeCheckpoint(
                     snapshot.filePosition(),
-                    snapshot.payload(),
+                    snapshot.copy(),
                     () -> completeCheckpoint(snapshot.filePosition(), snapshot.requests()));
         }
     }
@@ -136,10 +134,9 @@ final class WalCheckpointer {
             timer = null;
         }
 
-        ByteBuf payload = source.createCheckpoint().encodePayload(fileBytes + fileBytes / 4);
-        fileBytes = payload.readableBytes();
-        unflushedSnapshot =
-                new Snapshot(wal.getEndPosition(), wal.getFileEndPosition(), payload, List.copyOf(requests));
+        CheckpointCopy copy = source.createCheckpoint().copyState();
+        writer.startEncoding(copy);
+        unflushedSnapshot = new Snapshot(wal.getEndPosition(), wal.getFileEndPosition(), copy, List.copyOf(requests));
         // Unless a caller waits, the flushes come at their usual pace: all at once, they would delay WAL writes.
         if (!requests.isEmpty()) {
             requests.clear();

@@ -1,166 +1,272 @@
 package io.tierlog.storage.producer;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tierlog.common.RequestException;
-import io.tierlog.common.format.BlobFormat;
-import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.AppendedBatch;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.io.IOException;
+import io.tierlog.storage.producer.BatchEntries.Batch;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The idempotent producers of one partition, longest idle first. It keeps each producer's uncommitted batches and last
- * five committed ones, so a truncation needs no disk read. Owned by the shard's event loop.
+ * The idempotent producers of one partition: an append-only list of batch headers, and a hash index of each producer's last
+ * entry. A full list is replaced by a copy of its {@link RetainedEntries}, and so is one that is truncated, expired or
+ * shrunk. Owned by the shard's event loop.
  */
 public final class ProducerTable {
     /** The cluster time before the broker has learned it. */
     public static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
-    private static final BlobFormat SNAPSHOT_FORMAT = new BlobFormat("producer snapshot", 0x544C5053, 1);
+    /** Bounds the time of one copy. Three quarters of it, 250,000, are available for the last batches of distinct producers. */
+    public static final int MAX_BATCH_COUNT = 333_333;
 
-    private final Long2ObjectLinkedOpenHashMap<ProducerHistory> producers = new Long2ObjectLinkedOpenHashMap<>(0);
-    private long highestExpiredId = RecordBatches.NO_PRODUCER_ID;
-    private boolean hasUnknownTimes;
+    private static final int MIN_FREE_COUNT = 8;
+    private static final int MAX_DOUBLED_COUNT = 1024;
+    private static final int[] NO_SLOTS = {};
 
-    /** Decodes the result of {@link #encodeSnapshot}; an empty array means no producers. */
-    public static ProducerTable decodeSnapshot(byte[] snapshot) throws IOException {
-        return snapshot.length == 0
-                ? new ProducerTable()
-                : Decoder.decodeBlob(SNAPSHOT_FORMAT, snapshot, "of a log reset", ProducerTable::readFrom);
+    private BatchEntries entries = BatchEntries.EMPTY;
+    private int entryCount;
+
+    /** Open addressing by producer id. A slot holds an entry plus 1, or 0 if it is free. */
+    private int[] slots = NO_SLOTS;
+
+    private AppendTimes appendTimes;
+    private long highestExpiredId;
+    private long lastLogAppendTimeMs;
+
+    public ProducerTable() {
+        this(new SnapshotHeader(RecordBatches.NO_PRODUCER_ID, RecordBatches.NO_TIMESTAMP, List.of()), 0);
     }
 
-    public static ProducerTable readFrom(ByteBuf input) throws CorruptDataException {
-        ProducerTable table = new ProducerTable();
-        table.highestExpiredId = input.readLong();
-        for (int count = Decoder.readCount(input, "producerCount", Long.BYTES); count > 0; count--) {
-            table.producers.put(input.readLong(), ProducerHistory.readFrom(input));
-        }
-        table.hasUnknownTimes = true;
-        return table;
+    ProducerTable(SnapshotHeader header, int capacity) {
+        highestExpiredId = header.highestExpiredId();
+        lastLogAppendTimeMs = header.lastLogAppendTimeMs();
+        appendTimes = AppendTimes.fromRanges(header.appendTimes());
+        allocateEntries(capacity);
     }
 
     /**
-     * Encodes the retained batches below {@code offset}. That omits only batches that five committed batches of the same
-     * producer follow, whose retries get no offset; appending the log from {@code offset} on gives the current state.
+     * Returns the state below {@code endOffset}. It omits only batches whose retries need no offset; appending the log from
+     * {@code endOffset} on gives the current state.
      */
-    public byte[] encodeSnapshot(long offset, long highWatermark) {
-        ByteBuf output = Unpooled.buffer();
-        writeTo(output, offset, highWatermark);
-        return SNAPSHOT_FORMAT.encode(ByteBufUtil.getBytes(output));
+    public ProducerSnapshot takeSnapshot(long endOffset, long highWatermark) {
+        return new ProducerSnapshot(
+                entries,
+                entryCount,
+                endOffset,
+                highWatermark,
+                new SnapshotHeader(highestExpiredId, lastLogAppendTimeMs, appendTimes.listRanges(0, endOffset)));
     }
 
-    public void writeTo(ByteBuf output, long endOffset, long highWatermark) {
-        int countIndex = output.writeLong(highestExpiredId).writerIndex();
-        output.writeInt(0);
-        int count = 0;
-        for (Long2ObjectMap.Entry<ProducerHistory> entry : producers.long2ObjectEntrySet()) {
-            if (entry.getValue().getFirstOffset() < endOffset) {
-                entry.getValue().writeTo(output.writeLong(entry.getLongKey()), endOffset, highWatermark);
-                count++;
-            }
-        }
-        output.setInt(countIndex, count);
+    /** Returns the highest log append time that a batch of this partition has had, or -1. A truncation does not lower it. */
+    public long getLastLogAppendTimeMs() {
+        return lastLogAppendTimeMs;
     }
 
-    /** See {@link LocalLog#checkSequence}. */
-    public @Nullable AppendedBatch checkSequence(ByteBuf batch, int index) {
+    long getSizeBytes() {
+        return (long) entries.getCapacity() * BatchEntries.ENTRY_BYTES + (long) slots.length * Integer.BYTES;
+    }
+
+    long getHighestExpiredId() {
+        return highestExpiredId;
+    }
+
+    boolean containsProducer(long producerId) {
+        return findLastBatch(producerId) != BatchEntries.NO_ENTRY;
+    }
+
+    /** See {@link LocalLog#checkSequence}. The batch has a producer id, and a producer without state must start at 0. */
+    @Nullable
+    AppendedBatch checkSequence(ByteBuf batch, int index, long highWatermark) {
         long producerId = RecordBatches.getProducerId(batch, index);
-        if (producerId < 0) {
-            return null;
-        }
-        ProducerHistory history = producers.get(producerId);
         short epoch = RecordBatches.getProducerEpoch(batch, index);
-        if (history != null && epoch < history.getEpoch()) {
+        int sequence = RecordBatches.getBaseSequence(batch, index);
+        int last = findLastBatch(producerId);
+        int currentEpoch = last == BatchEntries.NO_ENTRY ? -1 : entries.getEpoch(last);
+        if (epoch < currentEpoch) {
             throw new RequestException(
                     Errors.INVALID_PRODUCER_EPOCH,
                     "producerId=%d sent producerEpoch=%d, below its current epoch of %d"
-                            .formatted(producerId, epoch, history.getEpoch()));
+                            .formatted(producerId, epoch, currentEpoch));
         }
-        int sequence = RecordBatches.getBaseSequence(batch, index);
-        int expectedSequence = history == null || epoch > history.getEpoch() ? 0 : history.getNextSequence();
+        int expectedSequence = epoch > currentEpoch ? 0 : entries.getNextSequence(last);
         if (sequence == expectedSequence) {
             return null;
         }
-        AppendedBatch original = history == null ? null : history.findOriginal(batch, index);
+        AppendedBatch original = epoch > currentEpoch
+                ? null
+                : findOriginal(last, sequence, RecordBatches.getLastOffsetDelta(batch, index) + 1, highWatermark);
         if (original != null) {
             return original;
         }
-        if (history != null && history.isDroppedBatch(batch, index)) {
-            // A client sends later batches to a new leader while this one still waits on the old leader's connection.
-            // It takes this error as a success without an offset, but would retry OUT_OF_ORDER_SEQUENCE_NUMBER forever.
-            throw new RequestException(
-                    Errors.DUPLICATE_SEQUENCE_NUMBER,
-                    "producerId=%d with producerEpoch=%d sent sequence=%d again; it is committed, and the next is %d"
-                            .formatted(producerId, epoch, sequence, expectedSequence));
-        }
-        boolean mayHaveExpired = history == null && producerId <= highestExpiredId;
         throw new RequestException(
-                mayHaveExpired ? Errors.UNKNOWN_PRODUCER_ID : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
-                "producerId=%d with producerEpoch=%d sent sequence=%d, expected %d%s"
-                        .formatted(
-                                producerId,
-                                epoch,
-                                sequence,
-                                expectedSequence,
-                                mayHaveExpired ? "; its state may have expired" : ""));
+                Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+                "producerId=%d with producerEpoch=%d sent sequence=%d, expected %d"
+                        .formatted(producerId, epoch, sequence, expectedSequence));
     }
 
-    /** Records a batch with its final offsets. Above {@code maxProducers}, the longest idle producer expires. */
-    public void addBatch(ByteBuf batch, int index, long highWatermark, long clusterTimeMs, int maxProducers) {
+    /** Records a batch with its final offsets, and returns whether its producer had no entry. */
+    boolean addBatch(ByteBuf batch, int index, long highWatermark, long clusterTimeMs, long timePrecisionMs) {
+        if (RecordBatches.hasLogAppendTime(batch, index)) {
+            lastLogAppendTimeMs = Math.max(lastLogAppendTimeMs, RecordBatches.getMaxTimestamp(batch, index));
+        }
         long producerId = RecordBatches.getProducerId(batch, index);
         if (producerId < 0) {
-            return;
+            return false;
         }
-        ProducerHistory history = producers.getAndMoveToLast(producerId);
-        if (history == null) {
-            while (producers.size() >= maxProducers) {
-                expireFirstProducer();
-            }
-            history = new ProducerHistory();
-            producers.put(producerId, history);
+        if (entryCount == entries.getCapacity()) {
+            copyEntries(0, entryCount, highWatermark, MAX_BATCH_COUNT, true);
         }
-        history.addBatch(batch, index, highWatermark);
-        history.lastAppendTimeMs = clusterTimeMs;
-        hasUnknownTimes |= clusterTimeMs == UNKNOWN_TIME;
+        int slot = findSlot(producerId);
+        int previous = slots[slot] - 1;
+        int epoch = RecordBatches.getProducerEpoch(batch, index);
+        int sequence = RecordBatches.getBaseSequence(batch, index);
+        long baseOffset = RecordBatches.getBaseOffset(batch, index);
+        appendEntry(
+                slot,
+                new Batch(
+                        producerId,
+                        epoch,
+                        sequence,
+                        RecordBatches.getLastOffsetDelta(batch, index) + 1,
+                        countPrecedingSequences(previous, epoch, sequence),
+                        baseOffset,
+                        RecordBatches.getMaxTimestamp(batch, index)));
+        appendTimes.recordTime(baseOffset + 1, clusterTimeMs, timePrecisionMs);
+        return previous == BatchEntries.NO_ENTRY || entries.isPlaceholder(previous);
     }
 
-    /** Forgets the batches from {@code endOffset} on. */
-    public void truncateAt(long endOffset) {
-        producers.values().removeIf(history -> history.truncateAt(endOffset));
+    /** Removes the batches from {@code endOffset} on. */
+    public void truncateAt(long endOffset, long highWatermark) {
+        int endEntry = entries.countEntriesBelow(endOffset, entryCount);
+        if (endEntry < entryCount) {
+            copyEntries(0, endEntry, highWatermark, MAX_BATCH_COUNT, false);
+        }
+        appendTimes = AppendTimes.fromRanges(appendTimes.listRanges(0, endOffset));
     }
 
-    /** Removes the producers that have been idle for {@code expirationMs} and have no uncommitted batch. */
-    public void expireProducers(long clusterTimeMs, long expirationMs, long highWatermark) {
-        if (hasUnknownTimes) {
-            hasUnknownTimes = false;
-            for (ProducerHistory history : producers.values()) {
-                if (history.lastAppendTimeMs == UNKNOWN_TIME) {
-                    history.lastAppendTimeMs = clusterTimeMs;
-                }
-            }
+    /** Removes the committed batches that are {@code expirationMs} old, and returns the number of entries that this visited. */
+    int expireBatches(long clusterTimeMs, long expirationMs, long highWatermark) {
+        if (entryCount == 0) {
+            return 0;
         }
-        int previousCount = producers.size();
-        while (!producers.isEmpty()) {
-            ProducerHistory first = producers.get(producers.firstLongKey());
-            if (clusterTimeMs - first.lastAppendTimeMs < expirationMs || first.getLastOffset() >= highWatermark) {
+        // Batches from before the cluster time was known count as appended now.
+        appendTimes.recordTime(Math.max(1, entries.getBaseOffset(entryCount - 1) + 1), clusterTimeMs, 0);
+        long expiredOffset = Math.min(highWatermark, appendTimes.findEndOffset(clusterTimeMs - expirationMs));
+        int startEntry = entries.countEntriesBelow(expiredOffset, entryCount);
+        int visitedCount = startEntry == 0 ? 0 : entryCount;
+        if (startEntry > 0) {
+            copyEntries(startEntry, entryCount, highWatermark, MAX_BATCH_COUNT, false);
+        }
+        // The ranges that a copy has left without entries would otherwise accumulate.
+        appendTimes = AppendTimes.fromRanges(
+                appendTimes.listRanges(entryCount == 0 ? Long.MAX_VALUE : entries.getBaseOffset(0), Long.MAX_VALUE));
+        return visitedCount;
+    }
+
+    /** Frees at least an eighth of the memory, by dropping the oldest ones. */
+    void shrinkTable(long highWatermark) {
+        copyEntries(0, entryCount, highWatermark, entries.getCapacity() * 11 / 16, false);
+    }
+
+    /** Appends an entry, for which there is capacity. */
+    void appendEntry(Batch batch) {
+        appendEntry(findSlot(batch.producerId()), batch);
+    }
+
+    private void appendEntry(int slot, Batch batch) {
+        entries.setEntry(entryCount, batch, slots[slot] - 1);
+        slots[slot] = ++entryCount;
+    }
+
+    /** A leader that had no state accepts a gap, which this replica must not count as written. */
+    private int countPrecedingSequences(int previous, int epoch, int sequence) {
+        if (previous == BatchEntries.NO_ENTRY || entries.getEpoch(previous) != epoch) {
+            return 0;
+        }
+        int distance = (sequence - entries.getSequence(previous)) & Integer.MAX_VALUE;
+        boolean isContiguous = entries.isPlaceholder(previous)
+                ? distance <= BatchEntries.MAX_PRECEDING_COUNT
+                : distance == entries.getRecordCount(previous);
+        return isContiguous
+                ? (int) Math.min(
+                        (long) entries.getPrecedingCount(previous) + distance, BatchEntries.MAX_PRECEDING_COUNT)
+                : 0;
+    }
+
+    /** Searches the retry window that ends at {@code last}, and throws for a batch that was written before that window. */
+    private @Nullable AppendedBatch findOriginal(int last, int sequence, int recordCount, long highWatermark) {
+        int entry = last;
+        for (int committedCount = 0; ; ) {
+            if (entries.getSequence(entry) == sequence && entries.getRecordCount(entry) == recordCount) {
+                Batch original = entries.getBatch(entry);
+                return new AppendedBatch(
+                        original.baseOffset(), original.baseOffset() + recordCount, original.maxTimestamp());
+            }
+            committedCount += entries.getBaseOffset(entry) < highWatermark ? 1 : 0;
+            int previous = entries.getPreviousEntry(entry);
+            if (committedCount == RetainedEntries.RETRY_WINDOW
+                    || entries.getPrecedingCount(entry) == 0
+                    || previous == BatchEntries.NO_ENTRY
+                    || entries.isPlaceholder(previous)) {
                 break;
             }
-            expireFirstProducer();
+            entry = previous;
         }
-        if (producers.size() < previousCount / 2) {
-            producers.trim();
+        int distance = (entries.getSequence(entry) - sequence) & Integer.MAX_VALUE;
+        if (distance < recordCount || distance > entries.getPrecedingCount(entry)) {
+            return null;
+        }
+        // A client sends later batches to a new leader while this one still waits on the old leader's connection. It
+        // takes
+        // DUPLICATE_SEQUENCE_NUMBER as a success without an offset, but would retry OUT_OF_ORDER_SEQUENCE_NUMBER
+        // forever.
+        boolean isCommitted = entries.getBaseOffset(entry) <= highWatermark;
+        throw new RequestException(
+                isCommitted ? Errors.DUPLICATE_SEQUENCE_NUMBER : Errors.REQUEST_TIMED_OUT,
+                "producerId=%d with producerEpoch=%d sent sequence=%d again; it is %s, and the next is %d"
+                        .formatted(
+                                entries.getProducerId(last),
+                                entries.getEpoch(last),
+                                sequence,
+                                isCommitted ? "committed" : "not known to be committed",
+                                entries.getNextSequence(last)));
+    }
+
+    private int findLastBatch(long producerId) {
+        int entry = entryCount == 0 ? BatchEntries.NO_ENTRY : slots[findSlot(producerId)] - 1;
+        return entry == BatchEntries.NO_ENTRY || entries.isPlaceholder(entry) ? BatchEntries.NO_ENTRY : entry;
+    }
+
+    /** Returns the slot of {@code producerId}, or the free one that it would get. */
+    private int findSlot(long producerId) {
+        int slot = (int) (((HashCommon.murmurHash3(producerId) >>> 32) * slots.length) >>> 32);
+        while (slots[slot] != 0 && entries.getProducerId(slots[slot] - 1) != producerId) {
+            slot = slot + 1 == slots.length ? 0 : slot + 1;
+        }
+        return slot;
+    }
+
+    /** The free capacity makes the cost of copies constant per append; a small table that {@code isGrowing} gets more. */
+    private void copyEntries(int startEntry, int endEntry, long highWatermark, int maxCount, boolean isGrowing) {
+        BatchEntries source = entries;
+        RetainedEntries retained = RetainedEntries.select(source, startEntry, endEntry, highWatermark, maxCount);
+        highestExpiredId = Math.max(highestExpiredId, retained.highestDroppedId());
+        int count = retained.entries().cardinality();
+        allocateEntries(count
+                + (isGrowing ? Math.max(count / 4, Math.min(count + MIN_FREE_COUNT, MAX_DOUBLED_COUNT)) : count / 4));
+        for (int entry = retained.entries().nextSetBit(0);
+                entry >= 0;
+                entry = retained.entries().nextSetBit(entry + 1)) {
+            appendEntry(source.getBatch(entry));
         }
     }
 
-    private void expireFirstProducer() {
-        highestExpiredId = Math.max(highestExpiredId, producers.firstLongKey());
-        producers.removeFirst();
+    private void allocateEntries(int capacity) {
+        entries = capacity == 0 ? BatchEntries.EMPTY : new BatchEntries(capacity);
+        slots = capacity == 0 ? NO_SLOTS : new int[capacity + capacity / 2 + 1];
+        entryCount = 0;
     }
 }

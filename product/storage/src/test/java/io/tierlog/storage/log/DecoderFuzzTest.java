@@ -9,11 +9,15 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.simulatedio.FuzzRunner;
+import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.TestBatches;
+import io.tierlog.storage.producer.ShardProducers;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -31,8 +35,8 @@ class DecoderFuzzTest {
     @Test
     void decodesOrRefusesMutatedCheckpointsAndChanges() throws IOException {
         LogState state = createState();
-        ByteBuf checkpoint = new Checkpoint(4096, 3, new TreeMap<>(Map.of(5, state))).encodePayload(0);
-        assertThat(Checkpoint.readFrom(checkpoint.copy(), LOGS_DIRECTORY).encodePayload(0))
+        ByteBuf checkpoint = encodePayload(new Checkpoint(4096, 3, new TreeMap<>(Map.of(5, state))));
+        assertThat(encodePayload(Checkpoint.readFrom(checkpoint.copy(), 2, LOGS_DIRECTORY)))
                 .isEqualTo(checkpoint);
         List<LogChange> changes = List.of(
                 new LogChange.Create(state.getPartitionId()),
@@ -41,7 +45,7 @@ class DecoderFuzzTest {
                 new LogChange.Reset(new LogPosition(1, 6), state.getProducers()));
         FuzzRunner.runSeeds(20_000, seed -> {
             SplittableRandom random = new SplittableRandom(seed);
-            decodeMutation(checkpoint, random, input -> Checkpoint.readFrom(input, LOGS_DIRECTORY));
+            decodeMutation(checkpoint, random, input -> Checkpoint.readFrom(input, 2, LOGS_DIRECTORY));
             byte[] change = LogChange.encodeChange(0, changes.get(random.nextInt(changes.size())));
             decodeMutation(Unpooled.wrappedBuffer(change).skipBytes(Integer.BYTES), random, LogChange::readFrom);
         });
@@ -63,15 +67,23 @@ class DecoderFuzzTest {
         }
     }
 
+    private static ByteBuf encodePayload(Checkpoint checkpoint) {
+        return Unpooled.copiedBuffer(checkpoint.copyState().encodePayload().toArray(byte[][]::new));
+    }
+
     private static LogState createState() {
         LogState state = new LogState(new PartitionId(new UUID(1, 2), 3), LOGS_DIRECTORY);
         state.addEpochMarker(1);
+        NodeEnvironment environment = new Simulation(1).createNode("broker").start();
+        ShardProducers producers = new ShardProducers(
+                environment.threads().createEventLoop("shard"), Duration.ofDays(1), 1 << 20, environment.metrics());
+        producers.setClusterTimeMs(1000);
         state.addSegment(2, new SegmentSummary(0, 1), false);
         for (int offset = 0; offset < 6; offset++) {
             ByteBuf batch = TestBatches.createProducerBatch(offset % 2, 0, offset / 2, 1);
             RecordBatches.assignPosition(batch, 0, offset, 1);
             state.addBatch(batch, 0, 100);
-            state.getProducers().addBatch(batch, 0, 0, 1000, 10);
+            producers.addBatch(state, batch, 0);
         }
 
         return state;

@@ -98,7 +98,7 @@ final class SegmentTransfer {
         CompletableFuture<SegmentEncoder.Source> source = log.openSegment(segment, endOffset)
                 .thenCombine(
                         repairInputs == null
-                                ? log.readProducerSnapshot(endOffset)
+                                ? log.readProducerSnapshot(endOffset, computeSnapshotBatchCount(batchBytes))
                                 : CompletableFuture.completedFuture(repairInputs.producerSnapshot()),
                         (reader, snapshot) -> new SegmentEncoder.Source(
                                 reader::readBatches, endOffset, dataEpoch, checksum, snapshot));
@@ -108,6 +108,14 @@ final class SegmentTransfer {
             transfer.requestNextPart();
             return transfer.result;
         });
+    }
+
+    /**
+     * An object's producer state is read only when every replica is lost, and only recent batches can still be retried then. At
+     * about 10 bytes per batch, the limit keeps it below 3 KB or 2% of the segment, and the copies of all upload slots near 10 MB.
+     */
+    private static int computeSnapshotBatchCount(long segmentBytes) {
+        return Math.clamp(segmentBytes / 512, 256, 16_384);
     }
 
     private void requestNextPart() {

@@ -34,11 +34,11 @@ class SimulatedIdempotenceScenariosTest extends SimulatedScenarioFixture {
             long recordId = history.allocateRecordIds(1);
             long endOffset = getLog(leader).getEndOffset();
             Errors error = appendRecord(producerId, sequence, recordId);
-            if (error == Errors.UNKNOWN_PRODUCER_ID) {
-                // Like a client, the producer starts over under a new identity. The refused batch was not appended.
+            if (error == Errors.LEADER_NOT_AVAILABLE) {
+                // The refused batch was not appended. Its retry continues the sequence, also on followers that have
+                // state.
                 expiredCount++;
-                producerId = history.allocateProducerId();
-                sequence = 0;
+                assertThat(getLog(leader).getEndOffset()).isEqualTo(endOffset);
                 error = appendRecord(producerId, sequence, recordId);
             } else if (sequence > 0) {
                 acceptedCount++;

@@ -70,10 +70,12 @@ class InaccessibleFileTest {
         cluster.launchNodes(nodes);
         for (NodeName node : nodes) {
             NodeDirectory directory = cluster.getDirectory().getNode(node);
-            Conditions.waitUntil(node + " has refused to start without " + namePattern, () -> !directory.isRunning());
-            assertThat(Files.readAllLines(directory.getLogFile()))
-                    .anyMatch(line -> line.contains("symbolic links")
-                            && line.contains(files.getFirst().getFileName().toString()));
+            String fileName = files.getFirst().getFileName().toString();
+            Conditions.waitUntil(
+                    node + " has exited and named " + fileName,
+                    () -> !directory.isRunning()
+                            && Files.readAllLines(directory.getLogFile()).stream()
+                                    .anyMatch(line -> line.contains("symbolic links") && line.contains(fileName)));
         }
 
         for (int index = 0; index < files.size(); index++) {

@@ -62,8 +62,13 @@ class IdempotenceScenariosTest extends ScenarioFixture {
         assertAppended(witnessId, 0, traffic.createValues(1), 200);
         waitUntil(
                 "the producers have expired",
-                () -> sendBatch(witnessId, 9, traffic.createValues(1)).errorCode()
-                        == Errors.UNKNOWN_PRODUCER_ID.code());
+                () -> view.createRawClient(view.findLeader(PARTITION))
+                                .produceBatch(
+                                        PARTITION,
+                                        RawClient.ACKS_ALL,
+                                        RawClient.createIdempotentBatch(witnessId, 9, traffic.createValues(1)))
+                                .errorCode()
+                        == Errors.LEADER_NOT_AVAILABLE.code());
         traffic.produceRecords(producer, partitions, 40);
 
         assertReplicasInSync();

@@ -1,12 +1,13 @@
-package io.tierlog.storage;
+package io.tierlog.storage.directory;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.storage.directory.DataDirectory;
-import io.tierlog.storage.directory.DirectoryMetadata;
+import io.tierlog.storage.LocalStorage;
+import io.tierlog.storage.LogStore;
+import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.log.Checkpoint;
 import io.tierlog.storage.log.ShardLogStore;
 import io.tierlog.storage.log.ShardPaths;

@@ -1,0 +1,61 @@
+package io.tierlog.storage.producer;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import java.util.LinkedHashMap;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Decides which batch is the first of a producer whose state a partition may have lost. Such a batch can have any sequence,
+ * but it may have overtaken an earlier one that was refused, or that went to another broker. Clients retry their batches in
+ * sequence order, so the lowest sequence seen is accepted when it arrives for the second time. Owned by the shard's event loop.
+ */
+final class FirstBatchGuard {
+    static final int ENTRY_BYTES = 96;
+
+    private record Key(PartitionId partitionId, long producerId) {}
+
+    private record Candidate(int epoch, int sequence) {}
+
+    private final LinkedHashMap<Key, Candidate> candidates = new LinkedHashMap<>();
+    private final long maxCount;
+
+    FirstBatchGuard(long maxCount) {
+        this.maxCount = maxCount;
+    }
+
+    /** Throws a retriable error unless the batch may be appended. */
+    void checkFirstBatch(PartitionId partitionId, long producerId, int epoch, int sequence) {
+        Key key = new Key(partitionId, producerId);
+        Candidate received = new Candidate(epoch, sequence);
+        Candidate lowest = candidates.get(key);
+        if (received.equals(lowest)) {
+            return;
+        }
+        if (lowest == null
+                || epoch > lowest.epoch()
+                || (epoch == lowest.epoch() && isEarlier(sequence, lowest.sequence()))) {
+            candidates.put(key, received);
+            if (candidates.size() > maxCount) {
+                candidates.pollFirstEntry();
+            }
+        }
+        // Every client retries this error. OUT_OF_ORDER_SEQUENCE_NUMBER and UNKNOWN_PRODUCER_ID are fatal for some.
+        throw new RequestException(
+                Errors.LEADER_NOT_AVAILABLE,
+                "producerId=%d sent sequence=%d, but its state has expired or its topic was created again; the retry of its oldest batch is accepted"
+                        .formatted(producerId, sequence));
+    }
+
+    /** Called when the partition has received the producer's first batch. */
+    void removeProducer(PartitionId partitionId, long producerId) {
+        if (!candidates.isEmpty()) {
+            candidates.remove(new Key(partitionId, producerId));
+        }
+    }
+
+    /** Sequence numbers wrap from {@link Integer#MAX_VALUE} to 0. */
+    private static boolean isEarlier(int sequence, int otherSequence) {
+        return ((otherSequence - sequence) & Integer.MAX_VALUE) < 1 << 30;
+    }
+}

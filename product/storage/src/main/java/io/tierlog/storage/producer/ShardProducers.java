@@ -1,0 +1,147 @@
+package io.tierlog.storage.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.storage.AppendedBatch;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The producer state of all logs of one shard: its memory budget and its expiration. At the budget, the largest table loses
+ * its oldest batches, so the producers of one partition cannot displace those of a smaller one. Owned by the shard's event
+ * loop.
+ */
+public final class ShardProducers {
+    /** Batches expire at most twice this fraction of the expiration time late. */
+    private static final int EXPIRATION_STEPS = 64;
+
+    /** Bounds the time of one event loop task, except for a single table. */
+    private static final int EXPIRATION_ENTRIES_PER_TASK = 100_000;
+
+    /** A table of this size keeps the retry windows of a few producers whatever the budget is. */
+    private static final int MIN_SHRUNK_BYTES = 2048;
+
+    /** One log. */
+    public interface TableOwner {
+        PartitionId getPartitionId();
+
+        ProducerTable getProducers();
+
+        long getHighWatermark();
+    }
+
+    private final EventLoop loop;
+    private final long expirationMs;
+    private final long maxTableBytes;
+    private final FirstBatchGuard firstBatches;
+    private final LongAdder shrinkCount;
+
+    /** The accounted size of each table that has one. */
+    private final Map<TableOwner, Long> tableBytes = new LinkedHashMap<>();
+
+    private final ArrayDeque<TableOwner> expirationQueue = new ArrayDeque<>();
+    private long totalBytes;
+    private long clusterTimeMs = ProducerTable.UNKNOWN_TIME;
+    private long nextExpirationTimeMs = Long.MIN_VALUE;
+    private long firstTrackedId;
+
+    /** @param budgetBytes the tables get three quarters; the rest is for their encoded forms and for {@link FirstBatchGuard} */
+    public ShardProducers(EventLoop loop, Duration expiration, long budgetBytes, Metrics metrics) {
+        this.loop = loop;
+        this.expirationMs = expiration.toMillis();
+        this.maxTableBytes = budgetBytes / 4 * 3;
+        this.firstBatches = new FirstBatchGuard(Math.max(1024, budgetBytes / 16 / FirstBatchGuard.ENTRY_BYTES));
+        this.shrinkCount = metrics.createCounter(
+                "producer_state_evictions_total",
+                "Times that a partition's oldest producer state was dropped to stay within the memory budget");
+    }
+
+    /** See {@link LogStore#setFirstTrackedProducerId}. */
+    public void setFirstTrackedId(long producerId) {
+        firstTrackedId = producerId;
+    }
+
+    public void setClusterTimeMs(long timeMs) {
+        clusterTimeMs = timeMs;
+        if (timeMs >= nextExpirationTimeMs && expirationQueue.isEmpty()) {
+            nextExpirationTimeMs = timeMs + expirationMs / EXPIRATION_STEPS;
+            expirationQueue.addAll(tableBytes.keySet());
+            expireQueuedTables();
+        }
+    }
+
+    /** See {@link LocalLog#checkSequence}. */
+    public @Nullable AppendedBatch checkSequence(TableOwner owner, ByteBuf batch, int index) {
+        long producerId = RecordBatches.getProducerId(batch, index);
+        if (producerId < 0) {
+            return null;
+        }
+        ProducerTable table = owner.getProducers();
+        int sequence = RecordBatches.getBaseSequence(batch, index);
+        boolean mayHaveLostState = producerId < firstTrackedId || producerId <= table.getHighestExpiredId();
+        if (sequence != 0 && mayHaveLostState && !table.containsProducer(producerId)) {
+            firstBatches.checkFirstBatch(
+                    owner.getPartitionId(), producerId, RecordBatches.getProducerEpoch(batch, index), sequence);
+            return null;
+        }
+        return table.checkSequence(batch, index, owner.getHighWatermark());
+    }
+
+    /** Records a batch with its final offsets. */
+    public void addBatch(TableOwner owner, ByteBuf batch, int index) {
+        ProducerTable table = owner.getProducers();
+        long previousBytes = table.getSizeBytes();
+        if (table.addBatch(batch, index, owner.getHighWatermark(), clusterTimeMs, expirationMs / EXPIRATION_STEPS)) {
+            firstBatches.removeProducer(owner.getPartitionId(), RecordBatches.getProducerId(batch, index));
+        }
+        if (table.getSizeBytes() != previousBytes) {
+            updateTable(owner);
+        }
+    }
+
+    /** Called after the table of {@code owner} has been loaded, truncated or replaced. */
+    public void updateTable(TableOwner owner) {
+        recordSize(owner);
+        while (totalBytes > maxTableBytes) {
+            Map.Entry<TableOwner, Long> largest = Collections.max(tableBytes.entrySet(), Map.Entry.comparingByValue());
+            if (largest.getValue() <= MIN_SHRUNK_BYTES) {
+                return;
+            }
+            TableOwner largestOwner = largest.getKey();
+            largestOwner.getProducers().shrinkTable(largestOwner.getHighWatermark());
+            shrinkCount.increment();
+            recordSize(largestOwner);
+        }
+    }
+
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    private void recordSize(TableOwner owner) {
+        long sizeBytes = owner.getProducers().getSizeBytes();
+        Long previousBytes = sizeBytes == 0 ? tableBytes.remove(owner) : tableBytes.put(owner, sizeBytes);
+        totalBytes += sizeBytes - (previousBytes == null ? 0 : previousBytes);
+    }
+
+    private void expireQueuedTables() {
+        for (int visitedCount = 0; !expirationQueue.isEmpty(); ) {
+            if (visitedCount >= EXPIRATION_ENTRIES_PER_TASK) {
+                loop.execute(this::expireQueuedTables);
+                return;
+            }
+            TableOwner owner = expirationQueue.remove();
+            visitedCount +=
+                    1 + owner.getProducers().expireBatches(clusterTimeMs, expirationMs, owner.getHighWatermark());
+            recordSize(owner);
+        }
+    }
+}
