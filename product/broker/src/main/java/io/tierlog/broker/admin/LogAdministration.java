@@ -11,7 +11,7 @@ import org.apache.kafka.common.protocol.Errors;
 public final class LogAdministration {
     private LogAdministration() {}
 
-    /** Completes {@code request} with the log start offset after it is raised to {@code offset} (-1: the high watermark). */
+    /** Completes {@code request} with the earliest offset after the log start offset is raised to {@code offset} (-1: the high watermark). */
     public static void deleteRecords(LeaderRequest<Long> request, long offset) {
         ServedPartition partition = request.getPartition();
         request.awaitConfirmation(() -> {
@@ -22,8 +22,8 @@ public final class LogAdministration {
                         Errors.OFFSET_OUT_OF_RANGE,
                         "offset=%d is outside [0, highWatermark=%d] of %s".formatted(offset, highWatermark, partition));
             }
-            Runnable respond =
-                    () -> request.completeRequest(partition.getRemoteLog().logStartOffset());
+            Runnable respond = () -> request.completeRequest(
+                    partition.getRemoteLog().skipGaps(partition.getRemoteLog().logStartOffset()));
             if (logStartOffset <= partition.getRemoteLog().logStartOffset()) {
                 respond.run();
             } else {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 final class Settings {
     static final Setting<Role> ROLE = new Setting<>("role", Settings::parseRole);
     static final Setting<Integer> NODE_ID = createIntegerSetting("node.id", Integer.MAX_VALUE);
-    static final Setting<Path> DATA_DIRECTORY = createPathSetting("data.directory");
+    static final Setting<Path> DATA_DIRECTORY = new Setting<>("data.directory", Settings::parseDataDirectory);
     static final Setting<SortedMap<Integer, Endpoint>> CONTROLLERS =
             new Setting<>("controllers", Settings::parseControllers);
     static final Setting<Endpoint> LISTEN_ADDRESS = new Setting<>("listen.address", Endpoint::parse);
@@ -121,6 +121,14 @@ final class Settings {
             throw new IllegalArgumentException(expectation);
         }
         return number;
+    }
+
+    private static Path parseDataDirectory(String value) {
+        if (value.contains(",")) {
+            throw new IllegalArgumentException(
+                    "expected one directory, without a comma; combine several disks into one volume, or run one broker for each");
+        }
+        return TypedInput.parsePath(value).toAbsolutePath();
     }
 
     private static Setting<Path> createPathSetting(String key) {

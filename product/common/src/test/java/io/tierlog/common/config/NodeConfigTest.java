@@ -112,6 +112,7 @@ class NodeConfigTest {
                 "node.id|0",
                 "node.id|4294967297",
                 "nodeid|1",
+                "data.directory|/a,/b",
                 "controllers|one:7000",
                 "controllers|1@a:1,1@b:1",
                 "controllers|1@a:7000,2@a:7001",
