@@ -3,6 +3,9 @@
 inline setIsr(newIsr) {
   eligible = (SIZE(newIsr) >= MIN_ISR_SIZE -> 0 : (eligible | isr) & ~(newIsr));
   restarted = restarted & eligible;
+#ifndef WITHOUT_SUSPENSION_END
+  suspended = (SIZE(newIsr) >= MIN_ISR_SIZE -> 0 : suspended);
+#endif
   isr = newIsr;
   isProposalCurrent = false
 }
@@ -29,6 +32,14 @@ inline removeFromIsr(replica) {
   fi
 }
 
+inline suspendEligibility(replica) {
+#ifdef HAS_SUSPENSION
+  suspended = suspended | (eligible & ~replacedDirectories & MEMBER(replica));
+#endif
+  eligible = eligible & ~MEMBER(replica);
+  restarted = restarted & eligible
+}
+
 /* A replica reports only after it has synced its log and stopped leading and following. */
 inline reportLog(reporters, reporter) {
   if
@@ -44,7 +55,11 @@ inline electLeader(winner, reporterSet) {
   :: leaderEpoch < MAX_EPOCH ->
      reportLog(reporterSet, 0); reportLog(reporterSet, 1); reportLog(reporterSet, 2);
      if
-     :: isr == 0 -> setIsr(MEMBER(winner))
+     :: isr == 0 ->
+#ifndef WITHOUT_SUSPENSION_END
+        suspended = 0;
+#endif
+        setIsr(MEMBER(winner))
      :: else
      fi;
      leaderEpoch++;
@@ -66,10 +81,11 @@ inline electLeader(winner, reporterSet) {
 
 /* Whether `self` wins if it and the replicas in the set `others` report. */
 #define IS_OUTRANKED(others, other) (CONTAINS(others, other) && RANK(replicas[other].log) > RANK(replicas[self].log))
-#define HAS_REPORTED(others, other) (!CONTAINS(others, other) || replicas[other].isRegistered)
+#define IS_USABLE(replica)          (replicas[replica].isRegistered && RANK(replicas[replica].log) >= committedRank)
+#define HAS_REPORTED(others, other) (!CONTAINS(others, other) || IS_USABLE(other))
 #define WINS_REPORTS(others) \
   (MAY_BE_ELECTED && isr == 0 && SIZE(eligible & (MEMBER(self) | others)) >= REQUIRED_REPORT_COUNT \
-   && replicas[self].isRegistered && HAS_REPORTED(others, NEXT) && HAS_REPORTED(others, PREVIOUS) \
+   && IS_USABLE(self) && HAS_REPORTED(others, NEXT) && HAS_REPORTED(others, PREVIOUS) \
    && !IS_OUTRANKED(others, NEXT) && !IS_OUTRANKED(others, PREVIOUS))
 
 /* The decisions that concern one replica. */
@@ -95,11 +111,21 @@ proctype Controller(byte self) {
        !replicas[self].isRegistered ->
        removeFromIsr(self);
        enterEpoch(self, NEXT_ACTIVE_EPOCH);
-       eligible = (replicas[self].hasNewDirectory -> eligible & ~MEMBER(self) : eligible);
+       if
+       :: replicas[self].hasNewDirectory -> suspendEligibility(self)
+       :: else
+       fi;
+       replacedDirectories = (replicas[self].usesReplacement -> replacedDirectories | MEMBER(self) : replacedDirectories & ~MEMBER(self));
+       eligible = eligible | (suspended & ~replacedDirectories & MEMBER(self));
+       suspended = suspended & ~(eligible & ~replacedDirectories & MEMBER(self));
        restarted = (restarted | MEMBER(self)) & eligible;
 #ifndef WITHOUT_BROKER_EPOCH
        staleProgress = (leader != NO_LEADER && IS_CURRENT(leader) && replicas[leader].progress[self] != 0 -> staleProgress | MEMBER(self) : staleProgress);
        isProposalCurrent = isProposalCurrent && !CONTAINS(replicas[leader].proposedIsr, self);
+#endif
+#ifdef HAS_RETURNING_DISKS
+       replicas[NEXT].unseenRegistrations = (LEADS(NEXT) -> replicas[NEXT].unseenRegistrations | MEMBER(self) : 0);
+       replicas[PREVIOUS].unseenRegistrations = (LEADS(PREVIOUS) -> replicas[PREVIOUS].unseenRegistrations | MEMBER(self) : 0);
 #endif
        replicas[self].isRegistered = true;
        replicas[self].hasNewDirectory = false;
@@ -111,6 +137,9 @@ proctype Controller(byte self) {
        MAY_BE_ELECTED && CONTAINS((isr != 0 -> isr : eligible & ~restarted), self) ->
        electLeader(self, 0)
      }
+
+  /* A report below the committed offset proves that the disk is old. */
+  :: d_step { isr == 0 && CONTAINS(eligible, self) && replicas[self].isRegistered && !IS_USABLE(self) -> suspendEligibility(self) }
 
   /* An election by reports. The winner need not be eligible. */
   :: d_step { WINS_REPORTS(0) -> electLeader(self, MEMBER(self)) }

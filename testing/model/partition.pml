@@ -7,6 +7,17 @@
 #define MIN_ISR_SIZE 2
 #define NO_LEADER    REPLICA_COUNT
 
+/* The rules for old and returning disks add states, so they are on only in the cases with those faults. */
+#if MAX_ROLLBACKS > 0 && MAX_ROLLBACKS + MAX_ERASURES > 1 && !defined(WITHOUT_COMMITTED_OFFSET)
+#define HAS_COMMITTED_OFFSET
+#endif
+#if defined(WITH_RETURNING_DISKS) || defined(WITHOUT_SUSPENSION_END) || defined(WITHOUT_REGISTRATION_CHECK)
+#define HAS_RETURNING_DISKS
+#endif
+#if defined(HAS_COMMITTED_OFFSET) || defined(HAS_RETURNING_DISKS)
+#define HAS_SUSPENSION
+#endif
+
 /* The metadata log. Epoch 1 has begun, with replica 0 as its leader. */
 byte leader = 0;
 byte leaderEpoch = 1;
@@ -14,6 +25,9 @@ byte isr = ALL_REPLICAS;
 byte eligible;
 byte restarted;                  /* eligible replicas that have registered again */
 byte remoteLog;                  /* the committed segments, with the markers of their epochs */
+byte committedRank;              /* the RANK of the latest commit that a leader has reported */
+byte suspended;                  /* replicas that are eligible again when they register with their original directory */
+byte replacedDirectories;        /* replicas that have registered with another directory than their original one */
 
 /* Flags that replace the unbounded ISR version and broker epochs. */
 bool isProposalCurrent;          /* the leader's proposal has the current leader epoch, ISR version and broker epochs */
@@ -24,11 +38,14 @@ typedef Replica {
   bool hasUnsyncedRecord;
   bool isRegistered = true;
   bool hasNewDirectory;
+  bool usesReplacement;          /* the original directory is detached */
+  byte detachedLog;              /* the log in the original directory, while that is detached */
   unsigned epoch : 3 = 1;        /* it neither leads nor follows in an earlier epoch */
   unsigned highWatermark : 2;
   /* Leader state. */
   unsigned knownIsr : 3;         /* empty unless the replica believes that it leads */
   unsigned proposedIsr : 3;      /* empty unless the outcome of a proposal is unknown */
+  unsigned unseenRegistrations : 3;
   byte progress[REPLICA_COUNT];  /* 1 + a follower's synced end offset, or 0 until it has synced the marker */
 }
 Replica replicas[REPLICA_COUNT];
@@ -73,6 +90,7 @@ inline enterEpoch(member, newEpoch) {
   replicas[member].hasUnsyncedRecord = false;
   replicas[member].knownIsr = 0;
   replicas[member].proposedIsr = 0;
+  replicas[member].unseenRegistrations = 0;
   replicas[member].progress[0] = 0;
   replicas[member].progress[1] = 0;
   replicas[member].progress[2] = 0;

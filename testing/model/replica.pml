@@ -26,7 +26,13 @@
 #define CAN_PROPOSE_JOIN(follower) \
   (IS_CURRENT(self) && ME.knownIsr == isr && ME.proposedIsr == 0 && !CONTAINS(isr, follower) \
    && ME.progress[follower] > ME.highWatermark && !CONTAINS(staleProgress, follower))
-#define CAN_FOLLOW(source) (ME.isRegistered && LEADS(source) && replicas[source].epoch >= ME.epoch)
+/* A leader that still counts the previous process of a follower does not serve its next one. */
+#if defined(HAS_RETURNING_DISKS) && !defined(WITHOUT_REGISTRATION_CHECK)
+#define KNOWS_PROCESS(source) (!CONTAINS(replicas[source].unseenRegistrations & (replicas[source].knownIsr | replicas[source].proposedIsr), self))
+#else
+#define KNOWS_PROCESS(source) true
+#endif
+#define CAN_FOLLOW(source) (ME.isRegistered && LEADS(source) && replicas[source].epoch >= ME.epoch && KNOWS_PROCESS(source))
 
 /* The leader learns of its election, or of an ISR change and thereby of the outcome of its proposal. */
 inline applyMetadata() {
@@ -35,6 +41,7 @@ inline applyMetadata() {
   :: else
   fi;
   ME.knownIsr = isr;
+  ME.unseenRegistrations = 0;
   ME.proposedIsr = (isProposalCurrent -> ME.proposedIsr : 0);
   checkCandidates()
 }
@@ -129,6 +136,9 @@ proctype Broker(byte self) {
        entries = ME.log;
        truncateLog(entries, ME.highWatermark);
        publishRecords(entries);
+#ifdef HAS_COMMITTED_OFFSET
+       committedRank = (8 * ME.epoch + ME.highWatermark > committedRank -> 8 * ME.epoch + ME.highWatermark : committedRank);
+#endif
        checkCandidates()
      }
   :: d_step { CAN_PROPOSE_JOIN(NEXT) -> proposeJoin(NEXT) }
@@ -138,12 +148,32 @@ proctype Broker(byte self) {
 
   /* Faults. */
   :: d_step { CAN_RESTART -> ME.log = SYNCED_LOG; restartBroker() }
-  :: d_step { CAN_RESTART && erasureCount < MAX_ERASURES -> ME.log = 0; restartBroker(); ME.hasNewDirectory = true; erasureCount++ }
+  :: d_step {
+       CAN_RESTART && erasureCount < MAX_ERASURES ->
+#ifdef HAS_RETURNING_DISKS
+       ME.detachedLog = (ME.usesReplacement -> ME.detachedLog : SYNCED_LOG);
+#endif
+#ifdef HAS_SUSPENSION
+       ME.usesReplacement = true;
+#endif
+       ME.log = 0; restartBroker(); ME.hasNewDirectory = true; erasureCount++
+     }
+#ifdef HAS_RETURNING_DISKS
+  :: d_step {
+       CAN_RESTART && ME.usesReplacement ->
+       ME.log = ME.detachedLog; ME.detachedLog = 0; restartBroker(); ME.hasNewDirectory = true; ME.usesReplacement = false
+     }
+#endif
   :: atomic {
        CAN_RESTART && rollbackCount < MAX_ROLLBACKS && ME.log != 0 ->
        ME.log = ME.log & ~LAST_ENTRY(ME.log);
        restartBroker();
        rollbackCount++;
+#ifdef HAS_COMMITTED_OFFSET
+       /* No commit that is still unreported depends on this disk. */
+       replicas[NEXT].progress[self] = 0;
+       replicas[PREVIOUS].progress[self] = 0;
+#endif
        do
        :: ME.log != 0 -> ME.log = ME.log & ~LAST_ENTRY(ME.log)
        :: break

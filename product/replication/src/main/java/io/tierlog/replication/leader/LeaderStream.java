@@ -170,7 +170,7 @@ final class LeaderStream implements ConnectionHandler {
     void attachSubscription(PartitionLeader leader) {
         PartitionId partitionId = leader.getLog().getPartitionId();
         PendingSubscription pending = pendingSubscriptions.get(partitionId);
-        FollowerProgress follower = leader.findFollower(brokerId);
+        FollowerProgress follower = leader.findFollower(brokerId, brokerEpoch);
         if (pending == null || follower == null || pending.leaderEpoch() != leader.getLeaderEpoch()) {
             return;
         }

@@ -3,6 +3,7 @@ package io.tierlog.replication.leader;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
@@ -10,7 +11,6 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.replication.copies.CommittedLogReporter;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.Pacing;
-import io.tierlog.replication.protocol.StoredAssignments;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.LocalLog;
 import java.util.ArrayDeque;
@@ -34,7 +34,7 @@ public final class PartitionLeader implements Leadership {
     private final CommitState commitState;
     private final LeaderRequests requests;
     private final CommittedLogReporter committedLogReporter;
-    private final StoredAssignments storedAssignments;
+    private final ClusterView cluster;
     private final Pacing pacing;
     private final ProbeCounter probes;
     private final TickQueue ticks;
@@ -81,7 +81,7 @@ public final class PartitionLeader implements Leadership {
                 remoteEndOffset);
         this.requests = requests;
         this.committedLogReporter = committedLogReporter;
-        this.storedAssignments = cluster.getStoredAssignments();
+        this.cluster = cluster;
         this.pacing = pacing;
         this.probes = probes;
         this.ticks = ticks;
@@ -204,6 +204,8 @@ public final class PartitionLeader implements Leadership {
         topic = newTopic;
         remoteEndOffset = partition.remoteLog().endOffset();
         FollowerProgress[] previousFollowers = commitState.getFollowers();
+        boolean stateChanged =
+                partition.state().partitionEpoch() != commitState.getState().partitionEpoch();
         commitState.updateMetadata(
                 partition.state(), partition.state().getEffectiveMinIsrSize(topic.config()), remoteEndOffset);
         for (FollowerProgress follower : previousFollowers) {
@@ -212,7 +214,7 @@ public final class PartitionLeader implements Leadership {
                 link.revokeSubscription();
             }
         }
-        if (Arrays.stream(commitState.getFollowers()).anyMatch(follower -> follower.getLink() == null)) {
+        if (stateChanged) {
             subscriptionSource.accept(this);
         }
         proposeChanges();
@@ -222,10 +224,20 @@ public final class PartitionLeader implements Leadership {
         requestTick();
     }
 
-    /** Returns the progress of a follower that the current and the stored assignment name, or null for any other broker. */
+    /**
+     * Returns the progress of a follower that the current and the stored assignment name, or null for any other broker. It is
+     * also null for a required follower whose {@code brokerEpoch} the metadata here lacks: the controller has removed that
+     * broker from the ISR, and relies on nothing being committed without the directory of its previous process.
+     */
     @Nullable
-    FollowerProgress findFollower(int brokerId) {
-        return isStoredReplica(brokerId) ? commitState.findFollower(brokerId) : null;
+    FollowerProgress findFollower(int brokerId, long brokerEpoch) {
+        FollowerProgress follower = isStoredReplica(brokerId) ? commitState.findFollower(brokerId) : null;
+        BrokerRegistration registration = cluster.findBroker(brokerId);
+        boolean isUnknownProcess = registration == null || registration.brokerEpoch() < brokerEpoch;
+        return isUnknownProcess
+                        && Arrays.asList(commitState.getRequiredFollowers()).contains(follower)
+                ? null
+                : follower;
     }
 
     void onSubscribed(FollowerProgress follower, LogPosition syncedPosition) {
@@ -313,13 +325,13 @@ public final class PartitionLeader implements Leadership {
     }
 
     private boolean isStoredReplica(int brokerId) {
-        return storedAssignments.containsReplica(log.getPartitionId(), brokerId);
+        return cluster.getStoredAssignments().containsReplica(log.getPartitionId(), brokerId);
     }
 
     /** Resumes the subscriptions and the commits that wait until this broker has stored the partition's assignment. */
     private void awaitStoredAssignment() {
         if (!commitState.getState().replicas().stream().allMatch(this::isStoredReplica)) {
-            storedAssignments.runAfterWrite(log.getPartitionId(), () -> {
+            cluster.getStoredAssignments().runAfterWrite(log.getPartitionId(), () -> {
                 if (!stopped) {
                     subscriptionSource.accept(this);
                     advanceHighWatermark();

@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepetitionInfo;
 
-/** One partition on three simulated brokers, under the invariant checker. Each repetition of a test is one seed. */
+/** One partition with three replicas on simulated brokers, under the invariant checker. Each repetition of a test is one seed. */
 abstract class SimulatedScenarioFixture {
     static final int SEED_COUNT = 20;
 
@@ -46,11 +46,15 @@ abstract class SimulatedScenarioFixture {
 
     @BeforeEach
     void createCluster(RepetitionInfo repetition) {
-        cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 3);
+        cluster = new SimulatedCluster(repetition.getCurrentRepetition(), getBrokerCount());
         simulation = cluster.getSimulation();
         network = simulation.getNetwork();
         store = simulation.getObjectStore();
         checker = new InvariantChecker(cluster);
+    }
+
+    int getBrokerCount() {
+        return 3;
     }
 
     void startCluster() {
@@ -64,11 +68,14 @@ abstract class SimulatedScenarioFixture {
         simulation.runFor(Duration.ofSeconds(1));
         cluster.waitUntilHealthy();
         leader = cluster.getBroker(getState().leaderId());
-        List<SimulatedBroker> followers = cluster.getBrokers().stream()
-                .filter(broker -> !broker.equals(leader))
-                .toList();
+        List<SimulatedBroker> followers =
+                listReplicas().stream().filter(broker -> !broker.equals(leader)).toList();
         firstFollower = followers.getFirst();
         secondFollower = followers.getLast();
+    }
+
+    List<SimulatedBroker> listReplicas() {
+        return getState().replicas().stream().sorted().map(cluster::getBroker).toList();
     }
 
     PartitionState getState() {
@@ -129,7 +136,7 @@ abstract class SimulatedScenarioFixture {
         new SimulatedProducer(cluster, history, true).produceBatches(1);
         readHistory();
         cluster.flushPartition(partitionId, false);
-        simulation.runUntil(() -> cluster.getBrokers().stream()
+        simulation.runUntil(() -> listReplicas().stream()
                 .allMatch(broker ->
                         getLog(broker).getStartOffset() == getRemoteLog().endOffset()));
         readHistory();
