@@ -113,6 +113,10 @@ final class ImageBuilder {
                 changeRemoteLog(partitionId, log -> log.recordGap(gap));
                 unpublishedGaps = unpublishedGaps.plus(partitionId, new UnpublishedGap(gap, position.index()));
             }
+            case MetadataRecord.UploadsSkipped skipped ->
+                changeRemoteLog(skipped.partitionId(), log -> log.skipUploads(skipped.end()));
+            case MetadataRecord.RecordsSuperseded superseded ->
+                changeRemoteLog(superseded.partitionId(), log -> log.supersedeRecords(superseded.supersededOffset()));
             case MetadataRecord.GapPublished published ->
                 unpublishedGaps = unpublishedGaps.minus(published.partitionId());
             case MetadataRecord.CommittedLogsAdvanced advanced ->

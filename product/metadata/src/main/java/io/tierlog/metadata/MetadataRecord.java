@@ -1,5 +1,6 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.FeatureLevels;
@@ -70,6 +71,12 @@ public sealed interface MetadataRecord {
 
     /** Moves the remote end offset to the end of {@code gap}, which is unpublished until {@link GapPublished}. */
     record GapRecorded(PartitionId partitionId, OffsetRange gap) implements MetadataRecord {}
+
+    /** Moves the remote end offset to {@code end} without objects, which leaves a gap above the log start offset. */
+    record UploadsSkipped(PartitionId partitionId, LogPosition end) implements MetadataRecord {}
+
+    /** Sets {@link RemoteLog#supersededOffset}. */
+    record RecordsSuperseded(PartitionId partitionId, long supersededOffset) implements MetadataRecord {}
 
     record GapPublished(PartitionId partitionId) implements MetadataRecord {}
 

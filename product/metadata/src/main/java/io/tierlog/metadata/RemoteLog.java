@@ -14,9 +14,11 @@ import java.util.List;
  * @param endOffset the exclusive remote end offset
  * @param epochs where the records of each epoch start; it has no epoch without records, and keeps its last entry even
  *     when every record has expired
- * @param gaps offsets that {@code partition recover} skipped
+ * @param gaps offsets that {@code partition recover} skipped, or that were superseded before their upload
  * @param detachedSegments uncommitted objects at or above {@code endOffset}, by start offset, that a restore or a
  *     recovery found; they are committed only if no replica can upload their offsets again
+ * @param supersededOffset where the latest committed checkpoint of the offsets topic starts, or 0. Replicas need no earlier
+ *     record, but the bucket keeps them until the checkpoint is uploaded
  * @param reservedEndOffset the exclusive limit of the offsets that leaders may assign, or {@link #NO_RESERVATION}
  */
 public record RemoteLog(
@@ -28,6 +30,7 @@ public record RemoteLog(
         List<OffsetRange> gaps,
         List<OpenUpload> openUploads,
         @AddedField List<RemoteSegment> detachedSegments,
+        @AddedField long supersededOffset,
         @AddedField long reservedEndOffset) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
@@ -46,7 +49,7 @@ public record RemoteLog(
             List<EpochStart> epochs,
             List<OffsetRange> gaps,
             List<OpenUpload> openUploads) {
-        this(logStartOffset, endOffset, pages, segments, epochs, gaps, openUploads, List.of(), NO_RESERVATION);
+        this(logStartOffset, endOffset, pages, segments, epochs, gaps, openUploads, List.of(), 0, NO_RESERVATION);
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */
@@ -54,6 +57,16 @@ public record RemoteLog(
         return reservedEndOffset == NO_RESERVATION
                 ? Math.addExact(endOffset, PartitionState.OFFSET_CEILING_DISTANCE)
                 : reservedEndOffset;
+    }
+
+    /** Returns the offset below which no replica needs the records, because they are deleted or superseded. */
+    public long getObsoleteEndOffset() {
+        return Math.max(logStartOffset, supersededOffset);
+    }
+
+    /** Returns the gaps whose records are not superseded. */
+    public List<OffsetRange> listLostRanges() {
+        return gaps.stream().filter(gap -> gap.endOffset() > supersededOffset).toList();
     }
 
     /** Returns the position of a log that ends where this chain ends. */

@@ -1,6 +1,7 @@
 package io.tierlog.metadata;
 
 import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.PendingDeletion.PageEntries;
 import io.tierlog.metadata.PendingDeletion.Reason;
@@ -24,6 +25,7 @@ final class RemoteLogBuilder {
     private List<OffsetRange> gaps;
     private List<OpenUpload> openUploads;
     private List<RemoteSegment> detachedSegments;
+    private long supersededOffset;
     private long reservedEndOffset;
 
     RemoteLogBuilder(RemoteLog log, BiConsumer<Target, Reason> deletionSink) {
@@ -36,6 +38,7 @@ final class RemoteLogBuilder {
         gaps = log.gaps();
         openUploads = log.openUploads();
         detachedSegments = log.detachedSegments();
+        supersededOffset = log.supersededOffset();
         reservedEndOffset = log.reservedEndOffset();
     }
 
@@ -49,6 +52,7 @@ final class RemoteLogBuilder {
                 gaps,
                 openUploads,
                 removeElements(detachedSegments, segment -> segment.startOffset() < endOffset),
+                supersededOffset,
                 reservedEndOffset);
     }
 
@@ -78,10 +82,27 @@ final class RemoteLogBuilder {
         requireChainEnd(segment.startOffset());
         openUploads = removeElements(openUploads, segment.toUpload()::equals);
         segments = appendElement(segments, segment);
-        endOffset = segment.endOffset();
-        if (epochs.isEmpty() || epochs.getLast().epoch() != segment.dataEpoch()) {
-            epochs = appendElement(epochs, new EpochStart(segment.dataEpoch(), segment.startOffset()));
+        extendChain(new LogPosition(segment.dataEpoch(), segment.endOffset()));
+    }
+
+    void skipUploads(LogPosition end) {
+        boolean extendsGap =
+                !gaps.isEmpty() && gaps.getLast().endOffset() == endOffset && endOffset <= supersededOffset;
+        long startOffset = extendsGap ? gaps.getLast().startOffset() : endOffset;
+        gaps = appendElement(
+                extendsGap ? gaps.subList(0, gaps.size() - 1) : gaps, new OffsetRange(startOffset, end.endOffset()));
+        extendChain(end);
+    }
+
+    void supersedeRecords(long offset) {
+        supersededOffset = offset;
+    }
+
+    private void extendChain(LogPosition end) {
+        if (epochs.isEmpty() || epochs.getLast().epoch() < end.epoch()) {
+            epochs = appendElement(epochs, new EpochStart(end.epoch(), endOffset));
         }
+        endOffset = end.endOffset();
         abortUploads(upload -> upload.kind() == OpenUpload.Kind.SEGMENT && upload.startOffset() < endOffset);
         // DeleteRecords may have moved the log start offset past this segment already.
         removeEntriesBelow(logStartOffset, Reason.EXPIRED);
@@ -117,6 +138,8 @@ final class RemoteLogBuilder {
         requireChainEnd(gap.startOffset());
         gaps = appendElement(gaps, gap);
         endOffset = gap.endOffset();
+        // The checkpoint may be among the lost records.
+        supersededOffset = 0;
         reservedEndOffset = RemoteLog.NO_RESERVATION;
     }
 

@@ -71,6 +71,6 @@ final class ClusterDescriptions {
                 remoteLog.logStartOffset(),
                 remoteLog.endOffset(),
                 remoteSizeBytes,
-                remoteLog.gaps());
+                remoteLog.listLostRanges());
     }
 }
