@@ -1,5 +1,6 @@
 package io.tierlog.runtime.http;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -8,6 +9,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tierlog.common.io.Worker;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -20,10 +22,12 @@ final class AuthenticationHandler extends ChannelInboundHandlerAdapter {
     private static final String SCHEME = "Basic ";
 
     private final HttpServer.Authorizer authorizer;
+    private final Worker passwordWorker;
     private final boolean encrypted;
     private boolean requestReceived;
 
-    AuthenticationHandler(HttpServer.Authorizer authorizer, boolean encrypted) {
+    AuthenticationHandler(HttpServer.Authorizer authorizer, Worker passwordWorker, boolean encrypted) {
+        this.passwordWorker = passwordWorker;
         this.authorizer = authorizer;
         this.encrypted = encrypted;
     }
@@ -38,12 +42,33 @@ final class AuthenticationHandler extends ChannelInboundHandlerAdapter {
         requestReceived = true;
         InetAddress host = ((InetSocketAddress) context.channel().remoteAddress()).getAddress();
         boolean acceptsPassword = encrypted || host.isLoopbackAddress();
-        if (OPEN_PATHS.contains(new QueryStringDecoder(request.uri()).rawPath())
-                || (acceptsPassword && isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""), host))) {
+        if (OPEN_PATHS.contains(new QueryStringDecoder(request.uri()).rawPath())) {
             context.fireChannelRead(request);
             return;
         }
+        // No route takes a body, so the copy holds no buffer during the check.
+        FullHttpRequest heldRequest = request.replace(Unpooled.EMPTY_BUFFER);
         request.release();
+        if (!acceptsPassword) {
+            refuseRequest(context, false);
+            return;
+        }
+        String header = heldRequest.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        // Skipping closed channels bounds the hashes that precede a new one by the connection limit.
+        passwordWorker
+                .submit(() -> context.channel().isActive() && isAuthorized(header, host))
+                .whenCompleteAsync(
+                        (authorized, _) -> {
+                            if (Boolean.TRUE.equals(authorized)) {
+                                context.fireChannelRead(heldRequest);
+                            } else {
+                                refuseRequest(context, true);
+                            }
+                        },
+                        context.executor());
+    }
+
+    private static void refuseRequest(ChannelHandlerContext context, boolean acceptsPassword) {
         FullHttpResponse response = RouteHandler.createResponse(
                 acceptsPassword
                         ? HttpContent.createText(

@@ -13,55 +13,53 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
 import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.security.TlsIdentitySource;
 import io.tierlog.runtime.system.NettyEventLoop;
 import io.tierlog.runtime.system.NettyTransport;
+import io.tierlog.runtime.system.ThreadPriorities;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * The read-only HTTP port of a node: {@code /metrics}, {@code /health}, {@code /ready} and the routes that the node's role
- * adds. It has its own event loop, answers one request per connection, and ends with the node's threads. Thread-safe.
+ * adds. It has its own event loop of background priority, answers one request per connection, and ends with the node's threads. Thread-safe.
  */
 public final class HttpServer {
-    private static final int MAX_CONNECTIONS = 256;
-
-    /** Bounds a connection's whole life, so that a slow or silent client holds nothing for long. */
-    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(30);
+    private static final int DEFAULT_MAX_CONNECTIONS = 256;
 
     /** Produces the response to a GET of one path. Called on the server's event loop. */
     public interface Route {
         CompletableFuture<HttpContent> createContent();
     }
 
-    /** Decides whether a client may read the routes other than the probes. Called on the server's event loop. */
+    /** Decides whether a client may read the routes other than the probes. Called on a worker thread. */
     public interface Authorizer {
         boolean allowsUser(String userName, String password, String host);
     }
 
     private final EventLoop loop;
+    private final Worker passwordWorker;
+    private final HttpConnections connections;
     private final NodeSecurity security;
     private volatile Authorizer authorizer = (_, _, _) -> false;
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private volatile Supplier<Optional<String>> readinessCheck = () -> Optional.of("the node is starting");
 
-    /** Owned by the event loop. */
-    private final LinkedHashSet<Channel> channels = new LinkedHashSet<>();
-
-    private HttpServer(NodeEnvironment environment, NodeSecurity security) {
+    private HttpServer(NodeEnvironment environment, NodeSecurity security, int maxConnections) {
         this.security = security;
         this.loop = environment.threads().createEventLoop("http");
+        ThreadPriorities.moveToBackground(loop);
+        this.passwordWorker = environment.threads().createWorker("http-password", 1, Threads.Priority.BACKGROUND);
+        this.connections = new HttpConnections(maxConnections);
         addRoute(
                 "/metrics",
                 () -> CompletableFuture.completedFuture(PrometheusFormat.formatMetrics(environment.metrics())));
@@ -87,12 +85,20 @@ public final class HttpServer {
     /** Listens on {@code http.port}. The node is not ready until {@link #setReadinessCheck} says so. */
     public static HttpServer start(NodeEnvironment environment, NodeConfig config, NodeSecurity security)
             throws IOException {
-        HttpServer server = new HttpServer(environment, security);
+        return start(environment, config, security, DEFAULT_MAX_CONNECTIONS);
+    }
+
+    /** Like {@link #start(NodeEnvironment, NodeConfig, NodeSecurity)}, with another limit on open connections. */
+    public static HttpServer start(
+            NodeEnvironment environment, NodeConfig config, NodeSecurity security, int maxConnections)
+            throws IOException {
+        HttpServer server = new HttpServer(environment, security, maxConnections);
         ChannelFuture binding = new ServerBootstrap()
                 .group(NettyEventLoop.unwrap(server.loop))
                 .channelFactory(NettyTransport.SERVER_CHANNEL_FACTORY)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOCATOR, environment.allocator())
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -130,17 +136,6 @@ public final class HttpServer {
     }
 
     private void initializeChannel(Channel channel) {
-        if (channels.size() >= MAX_CONNECTIONS) {
-            // Refusing the new connection would let silent clients fail the probes.
-            channels.removeFirst().close();
-        }
-        channels.add(channel);
-        Future<?> timeout = channel.eventLoop()
-                .schedule(() -> channel.close(), CONNECTION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        channel.closeFuture().addListener(_ -> {
-            channels.remove(channel);
-            timeout.cancel(false);
-        });
         TlsIdentitySource tls = security.tls();
         if (tls != null) {
             channel.pipeline().addLast(tls.getIdentity().acceptContext().newHandler(channel.alloc()));
@@ -150,9 +145,10 @@ public final class HttpServer {
                 .addLast(
                         new HttpServerCodec(),
                         new HttpContentCompressor(StandardCompressionOptions.gzip()),
-                        new HttpObjectAggregator(0));
+                        new HttpObjectAggregator(0),
+                        connections.addChannel(channel));
         if (security.secret() != null) {
-            channel.pipeline().addLast(new AuthenticationHandler(authorizer, tls != null));
+            channel.pipeline().addLast(new AuthenticationHandler(authorizer, passwordWorker, tls != null));
         }
         channel.pipeline().addLast(new RouteHandler(routes));
     }

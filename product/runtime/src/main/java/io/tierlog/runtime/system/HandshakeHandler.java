@@ -10,12 +10,13 @@ import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.Network;
 import io.tierlog.runtime.security.NodeSecurity;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads the handshake of an accepted channel (magic, supported feature levels and service index, each a 32-bit big-endian
- * integer), and then moves the channel to the event loop of that service, where the peer authenticates.
+ * integer), authenticates the peer, and only then moves the channel to the event loop of that service.
  */
 final class HandshakeHandler extends ChannelInboundHandlerAdapter {
 
@@ -27,6 +28,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     private final ByteBuf handshake;
     private final NodeSecurity security;
     private final PendingChannels pendingChannels;
+    private @Nullable PeerAuthenticator authenticator;
     private boolean isComplete;
 
     HandshakeHandler(
@@ -78,7 +80,8 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         } else if (serviceIndex < 0 || serviceIndex >= services.size()) {
             refuseChannel(channel, "serviceIndex=%d, but serviceCount=%d".formatted(serviceIndex, services.size()));
         } else {
-            channel.deregister().addListener(_ -> moveChannel(channel, serviceIndex));
+            // The task runs after the current read loop, which must deliver nothing to the next handler.
+            channel.eventLoop().execute(() -> authenticatePeer(channel, serviceIndex));
         }
     }
 
@@ -95,40 +98,55 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         context.close();
     }
 
-    private void moveChannel(Channel channel, int serviceIndex) {
-        Network.Service service = services.get(serviceIndex);
+    private void authenticatePeer(Channel channel, int serviceIndex) {
         if (!channel.isActive()) {
             return;
         }
+        ClusterSecret secret = security.secret();
+        Network.Service service = services.get(serviceIndex);
+        if (secret == null) {
+            moveChannel(channel, service);
+            return;
+        }
         channel.pipeline().remove(this);
-        NettyEventLoop loop = (NettyEventLoop) service.loop();
-        NettyEventLoop.unwrap(loop).register(channel).addListener(registration -> {
-            if (registration.isSuccess()) {
-                loop.runTask(() -> {
-                    ClusterSecret secret = security.secret();
-                    if (secret == null) {
-                        acceptChannel(channel, service);
-                    } else {
-                        new PeerAuthenticator(
-                                        secret,
-                                        security.findPeerIdentity(),
-                                        true,
-                                        serviceIndex,
-                                        () -> loop.runTask(() -> acceptChannel(channel, service)),
-                                        reason -> pendingChannels.reportFailure(channel, reason))
-                                .startAuthentication(channel);
-                    }
-                    channel.config().setAutoRead(true);
-                });
+        authenticator = new PeerAuthenticator(
+                secret,
+                security.findPeerIdentity(),
+                true,
+                serviceIndex,
+                () -> moveChannel(channel, service),
+                reason -> pendingChannels.reportFailure(channel, reason));
+        authenticator.startAuthentication(channel);
+        channel.config().setAutoRead(true);
+    }
+
+    private void moveChannel(Channel channel, Network.Service service) {
+        pendingChannels.removeChannel(channel);
+        channel.config().setAutoRead(false);
+        channel.deregister().addListener(_ -> {
+            if (!channel.isActive()) {
+                return;
             }
+            if (authenticator == null) {
+                channel.pipeline().remove(this);
+            }
+            NettyEventLoop loop = (NettyEventLoop) service.loop();
+            NettyEventLoop.unwrap(loop).register(channel).addListener(registration -> {
+                if (registration.isSuccess()) {
+                    loop.runTask(() -> acceptChannel(channel, service));
+                }
+            });
         });
     }
 
     private void acceptChannel(Channel channel, Network.Service service) {
-        pendingChannels.removeChannel(channel);
+        if (authenticator != null) {
+            authenticator.sendServerProof(channel);
+        }
         TcpConnection connection = new TcpConnection((NettyEventLoop) service.loop(), receiveAllocator);
         connection.attachChannel(channel);
         connection.setHandler(service.acceptor().apply(connection));
+        channel.config().setAutoRead(true);
     }
 
     private void refuseChannel(Channel channel, String reason) {

@@ -72,6 +72,12 @@ final class PeerAuthenticator extends ByteToMessageDecoder {
         }
     }
 
+    /** Sends the server's proof after {@code onSuccess}. The client sends no frame before it has received the proof. */
+    void sendServerProof(Channel channel) {
+        channel.writeAndFlush(
+                Unpooled.wrappedBuffer(secret.computeProof(SERVER_PURPOSE, Objects.requireNonNull(transcript))));
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
             throws GeneralSecurityException, SSLException {
@@ -95,9 +101,6 @@ final class PeerAuthenticator extends ByteToMessageDecoder {
             return;
         }
         isFinished = true;
-        if (isServer) {
-            context.writeAndFlush(Unpooled.wrappedBuffer(secret.computeProof(SERVER_PURPOSE, transcript)));
-        }
         onSuccess.run();
         context.pipeline().remove(this);
     }

@@ -8,21 +8,26 @@ import org.slf4j.LoggerFactory;
 
 /** Bounds the number, the lifetime and the log output of the channels that have not finished their handshake. Thread-safe. */
 final class PendingChannels {
-    static final int MAX_CHANNEL_COUNT = 1024;
+    static final int DEFAULT_MAX_COUNT = 1024;
 
     private static final Logger LOG = LoggerFactory.getLogger(PendingChannels.class);
     private static final long TIMEOUT_SECONDS = 10;
     private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final LinkedHashSet<Channel> channels = new LinkedHashSet<>();
+    private final int maxCount;
     private long nextLogNanos = System.nanoTime();
+
+    PendingChannels(int maxCount) {
+        this.maxCount = maxCount;
+    }
 
     /** At the limit it closes the oldest channel, so that silent peers cannot keep a node from connecting. */
     void addChannel(Channel channel) {
         Channel evicted;
         synchronized (this) {
             channels.add(channel);
-            evicted = channels.size() > MAX_CHANNEL_COUNT ? channels.removeFirst() : null;
+            evicted = channels.size() > maxCount ? channels.removeFirst() : null;
         }
         if (evicted != null) {
             evicted.close();

@@ -28,7 +28,10 @@ public final class SystemEnvironment implements AutoCloseable {
     private final NodeEnvironment environment;
 
     private SystemEnvironment(
-            NodeSecurity security, @Nullable Path dataDirectory, Consumer<Throwable> fatalErrorHandler) {
+            NodeSecurity security,
+            @Nullable Path dataDirectory,
+            int maxPendingChannels,
+            Consumer<Throwable> fatalErrorHandler) {
         this.spaceReserve = new SpaceReserve(dataDirectory);
         this.security = security;
         // Sampling records stack traces on the data path. Netty's property turns it on for diagnosis.
@@ -45,7 +48,7 @@ public final class SystemEnvironment implements AutoCloseable {
                 new SecureRandom(),
                 threads,
                 new FileSystemDisk(spaceReserve),
-                new TcpNetwork(threads, allocator, security),
+                new TcpNetwork(threads, allocator, security, maxPendingChannels),
                 allocator,
                 metrics,
                 fatalErrorHandler);
@@ -58,14 +61,22 @@ public final class SystemEnvironment implements AutoCloseable {
 
     /** Like {@link #create()}, with a network that authenticates to other nodes. */
     public static SystemEnvironment create(NodeSecurity security) {
-        return new SystemEnvironment(security, null, SystemEnvironment::haltProcess);
+        return new SystemEnvironment(security, null, PendingChannels.DEFAULT_MAX_COUNT, SystemEnvironment::haltProcess);
     }
 
     /** Creates the environment of a node process, or throws {@link ConfigException} if its security settings are unusable. */
     public static SystemEnvironment createForNode(NodeConfig config) throws IOException {
+        return createForNode(config, PendingChannels.DEFAULT_MAX_COUNT);
+    }
+
+    /** Like {@link #createForNode(NodeConfig)}, with a limit on the unauthenticated connections of each node port. */
+    public static SystemEnvironment createForNode(NodeConfig config, int maxPendingChannels) throws IOException {
         NodeSecurity.requireSafeListenAddress(config);
         SystemEnvironment system = new SystemEnvironment(
-                NodeSecurity.load(config.security()), config.dataDirectory(), SystemEnvironment::haltProcess);
+                NodeSecurity.load(config.security()),
+                config.dataDirectory(),
+                maxPendingChannels,
+                SystemEnvironment::haltProcess);
         TlsIdentitySource tls = system.security.tls();
         if (tls != null) {
             tls.startReloading(system.threads, system.environment.metrics());
@@ -75,7 +86,7 @@ public final class SystemEnvironment implements AutoCloseable {
 
     /** Creates an environment with another reaction to fatal errors, for a node that shares its JVM. */
     public static SystemEnvironment create(Consumer<Throwable> fatalErrorHandler) {
-        return new SystemEnvironment(NodeSecurity.DISABLED, null, fatalErrorHandler);
+        return new SystemEnvironment(NodeSecurity.DISABLED, null, PendingChannels.DEFAULT_MAX_COUNT, fatalErrorHandler);
     }
 
     public NodeSecurity getSecurity() {

@@ -38,11 +38,13 @@ final class TcpNetwork implements Network {
     private final ByteBufAllocator allocator;
     private final Worker resolver;
     private final NodeSecurity security;
-    private final PendingChannels outboundChannels = new PendingChannels();
+    private final PendingChannels outboundChannels = new PendingChannels(PendingChannels.DEFAULT_MAX_COUNT);
+    private final int maxPendingChannels;
     /** At most one lookup per host is queued, however often a connection is retried while DNS is down. */
     private final Map<String, CompletableFuture<InetAddress>> pendingLookups = new ConcurrentHashMap<>();
 
-    TcpNetwork(Threads threads, ByteBufAllocator allocator, NodeSecurity security) {
+    TcpNetwork(Threads threads, ByteBufAllocator allocator, NodeSecurity security, int maxPendingChannels) {
+        this.maxPendingChannels = maxPendingChannels;
         this.security = security;
         this.threads = threads;
         this.allocator = allocator;
@@ -60,9 +62,14 @@ final class TcpNetwork implements Network {
     @Override
     public void listen(Endpoint address, List<Service> services) throws IOException {
         List<Service> copiedServices = List.copyOf(services);
-        PendingChannels inboundChannels = new PendingChannels();
+        PendingChannels inboundChannels = new PendingChannels(maxPendingChannels);
+        EventLoop acceptorLoop = threads.createEventLoop("acceptor");
+        if (security.secret() != null) {
+            // Anyone who reaches the port can cause TLS handshakes and proof checks.
+            ThreadPriorities.moveToBackground(acceptorLoop);
+        }
         ChannelFuture binding = new ServerBootstrap()
-                .group(NettyEventLoop.unwrap(threads.createEventLoop("acceptor")))
+                .group(NettyEventLoop.unwrap(acceptorLoop))
                 .channelFactory(NettyTransport.SERVER_CHANNEL_FACTORY)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOCATOR, allocator)

@@ -1,5 +1,6 @@
 package io.tierlog.runtime.system;
 
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Threads;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -54,6 +55,11 @@ public final class ThreadPriorities {
             case BACKGROUND -> setAttributes(BACKGROUND_NICE_INCREMENT, DEFAULT_TIME_SLICE);
             case COLD -> setAttributes(COLD_NICE_INCREMENT, DEFAULT_TIME_SLICE);
         }
+    }
+
+    /** Makes {@code loop} yield to the event loops and workers of live traffic. */
+    public static void moveToBackground(EventLoop loop) {
+        loop.execute(() -> applyPriority(Threads.Priority.BACKGROUND));
     }
 
     static void applyEventLoopPriority() {

@@ -3,6 +3,7 @@ package io.tierlog.runtime.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.runtime.system.SystemEnvironment;
@@ -12,8 +13,11 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +109,28 @@ class HttpServerTest {
     void namesTheSettingWhenThePortIsInUse() {
         assertThatThrownBy(() -> HttpServer.start(system.getEnvironment(), config, system.getSecurity()))
                 .hasMessageContaining("http.port=" + config.httpPort());
+    }
+
+    @Test
+    void keepsASlowDownloadWhileSilentClientsExceedTheConnectionLimit() throws IOException {
+        String body = "x".repeat(16 << 20);
+        server.addRoute(
+                "/large", () -> CompletableFuture.completedFuture(HttpContent.createText(HttpResponseStatus.OK, body)));
+        List<Socket> silentClients = new ArrayList<>();
+        try (Socket download = new Socket(InetAddress.getLoopbackAddress(), config.httpPort())) {
+            download.getOutputStream().write("GET /large HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(download.getInputStream().read()).isEqualTo('H');
+            for (int count = 0; count < 300; count++) {
+                silentClients.add(new Socket(InetAddress.getLoopbackAddress(), config.httpPort()));
+            }
+            assertThat(getPath("/health")).startsWith("HTTP/1.1 200");
+
+            assertThat(download.getInputStream().readAllBytes().length).isGreaterThan(body.length());
+        } finally {
+            for (Socket socket : silentClients) {
+                socket.close();
+            }
+        }
     }
 
     private String getPath(String path) throws IOException {

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -172,6 +173,8 @@ public final class ClientConnection {
             channel.config().setRecvByteBufAllocator(new ReadBufferSource());
         } else {
             reading = false;
+            // It holds writes back while the channel is not writable, so that they stay in their shared buffers.
+            channel.pipeline().addLast(new ChunkedWriteHandler());
         }
         if (certificateName != null) {
             session.acceptCertificate(certificateName);
@@ -272,7 +275,7 @@ public final class ClientConnection {
             return;
         }
         shard.getMetrics().sentBytes().add(sizeBytes);
-        ChannelFuture write = writer.sendTo(channel);
+        ChannelFuture write = writer.sendTo(channel, shard.getSecurity().tls() != null);
         if (write.isDone()) {
             memory.recordDrainedWrite(sizeBytes, false);
             return;

@@ -8,7 +8,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.common.io.Threads;
 import io.tierlog.runtime.security.TlsIdentitySource;
 import io.tierlog.runtime.system.NettyEventLoop;
 import io.tierlog.runtime.system.ThreadPriorities;
@@ -28,10 +27,8 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     /** An event loop of background priority for handshakes, whose key operations would otherwise delay live requests. */
     record Loop(EventLoop eventLoop, TlsIdentitySource tls, PendingLogins pendingLogins, ListenerMetrics metrics) {
         void start(Duration sweepInterval) {
-            eventLoop.execute(() -> {
-                ThreadPriorities.applyPriority(Threads.Priority.BACKGROUND);
-                closeExpiredChannels(sweepInterval);
-            });
+            ThreadPriorities.moveToBackground(eventLoop);
+            eventLoop.execute(() -> closeExpiredChannels(sweepInterval));
         }
 
         /** Takes over the unregistered channel of {@code connection}. Callable from any thread. */

@@ -23,6 +23,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -34,7 +35,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Bad input and silent clients on the HTTP port of a node that authenticates. */
 class HttpPortTest {
     private static final String METRIC_NAME = "tierlog_ready";
+    private static final String BLOCKING_PASSWORD = "blocks the check";
 
+    private final CompletableFuture<Void> checkStarted = new CompletableFuture<>();
+    private final CompletableFuture<Void> checkMayEnd = new CompletableFuture<>();
     private PortRange ports;
     private SystemEnvironment system;
 
@@ -53,8 +57,13 @@ class HttpPortTest {
                 "http.port", Integer.toString(ports.getBasePort())));
         system = SystemEnvironment.create(NodeSecurity.load(config.security()));
         HttpServer.start(system.getEnvironment(), config, system.getSecurity())
-                .setAuthorizer((userName, password, _) ->
-                        userName.equals("admin") && password.equals(SecuredCluster.PASSWORD));
+                .setAuthorizer((userName, password, _) -> {
+                    if (password.equals(BLOCKING_PASSWORD)) {
+                        checkStarted.complete(null);
+                        checkMayEnd.join();
+                    }
+                    return userName.equals("admin") && password.equals(SecuredCluster.PASSWORD);
+                });
     }
 
     @AfterEach
@@ -92,6 +101,18 @@ class HttpPortTest {
             for (Socket socket : silentClients) {
                 socket.close();
             }
+        }
+    }
+
+    @Test
+    void answersAProbeWhileAPasswordIsBeingChecked() throws Exception {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), ports.getBasePort())) {
+            socket.getOutputStream().write(createRequest("/metrics", BLOCKING_PASSWORD));
+            checkStarted.get();
+
+            assertThat(sendRequest(createRequest("/health", ""))).startsWith("HTTP/1.1 200");
+        } finally {
+            checkMayEnd.complete(null);
         }
     }
 
