@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
           description: "Replace its PEM files. No restart is needed."
+      - alert: TierlogClockSkew
+        expr: abs(tierlog_clock_skew_seconds) > 60 or max by (controller) (abs(tierlog_controller_clock_skew_seconds)) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }}{{ $labels.controller }} differs from the cluster's by {{ $value | humanizeDuration }}"
+          description: "Synchronize it. Retention is unaffected, but the store may refuse the node's requests."
       - alert: TierlogEventLoopDelay
         expr: tierlog_event_loop_max_lag_seconds > 0.25
         for: 10m

@@ -20,6 +20,9 @@ import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -123,6 +126,17 @@ final class ActiveController implements BucketJobs.Host {
                 ? null
                 : new ControllerMessage.Active(
                         getImage().clusterId(), getImage().generation(), term, bucketJobs.getFailure());
+    }
+
+    /** This controller may share a machine with a broker, so its wall clock only breaks a tie. */
+    ControllerMessage.ClusterClocks readClocks() {
+        List<Long> clocksMs = new ArrayList<>(
+                detector.estimateWallClocksMs(environment.clock().getMonotonicNanos()));
+        if (clocksMs.size() % 2 == 0) {
+            clocksMs.add(environment.clock().getWallClockMillis());
+        }
+        Collections.sort(clocksMs);
+        return new ControllerMessage.ClusterClocks(clocksMs.get(clocksMs.size() / 2), clusterClock.getMaxTimeMs());
     }
 
     boolean hasProposed(LogEntry entry) {
@@ -322,6 +336,7 @@ final class ActiveController implements BucketJobs.Host {
                     ControllerRequest.AbortUpload _,
                     ControllerRequest.CommitSegment _,
                     ControllerRequest.CommitPage _,
+                    ControllerRequest.ExpireSegments _,
                     ControllerRequest.AdvanceLogStart _ -> Priority.TIERING;
             default -> Priority.ADMINISTRATION;
         };

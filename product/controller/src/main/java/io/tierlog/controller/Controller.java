@@ -123,6 +123,9 @@ public final class Controller {
                     .filter(connection -> nowNanos - connection.lastFrameNanos > CONNECTION_TIMEOUT_NANOS)
                     .forEach(BrokerConnection::closeConnection);
             broadcastStatus();
+            broadcastMessage(new ControllerMessage.ClockReading(
+                    environment.clock().getWallClockMillis(),
+                    announced && activeController != null ? activeController.readClocks() : null));
             logWaitReason();
         }
         if (activeController != null) {
@@ -175,7 +178,11 @@ public final class Controller {
     }
 
     private void broadcastStatus() {
-        byte[] frame = ControllerMessage.CODEC.encodeMessage(getStatus());
+        broadcastMessage(getStatus());
+    }
+
+    private void broadcastMessage(ControllerMessage message) {
+        byte[] frame = ControllerMessage.CODEC.encodeMessage(message);
         connections.forEach(connection -> connection.connection.send(Unpooled.wrappedBuffer(frame)));
     }
 

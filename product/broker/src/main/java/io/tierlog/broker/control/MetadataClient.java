@@ -63,6 +63,7 @@ public final class MetadataClient implements ControllerClient {
     private final PositionFile positionFile;
     private final AssignmentFile assignmentFile;
     private final RequestTable requests;
+    private final ClockMonitor clockMonitor;
     private final ImageFollower follower = new ImageFollower();
     private final List<ControllerLink> links = new ArrayList<>();
     private final CompletableFuture<Void> shutdown = new CompletableFuture<>();
@@ -99,6 +100,7 @@ public final class MetadataClient implements ControllerClient {
                 config.dataDirectory(),
                 config.brokerId(),
                 assignmentListener);
+        this.clockMonitor = new ClockMonitor(environment.clock(), environment.metrics(), config.controllers());
         this.requests = new RequestTable(loop);
         environment
                 .metrics()
@@ -264,7 +266,7 @@ public final class MetadataClient implements ControllerClient {
                 requests.completeRequest(requestId, MetadataCodec.decodeResult(result));
             case ControllerMessage.Rejection(long requestId, short errorCode, String reason) ->
                 requests.failRequest(requestId, new RequestException(Errors.forCode(errorCode), reason));
-            case ControllerMessage.Active _, ControllerMessage.Standby _ ->
+            case ControllerMessage.ClockReading _, ControllerMessage.Active _, ControllerMessage.Standby _ ->
                 throw new IllegalStateException("The link handles " + message);
         }
     }
@@ -353,6 +355,10 @@ public final class MetadataClient implements ControllerClient {
 
         @Override
         public void onSessionMessage(ControllerLink link, ControllerMessage message) {
+            if (message instanceof ControllerMessage.ClockReading reading) {
+                clockMonitor.recordReading(link.getAddress(), reading);
+                return;
+            }
             if (failed || !link.equals(sessionLink)) {
                 return;
             }
@@ -366,6 +372,7 @@ public final class MetadataClient implements ControllerClient {
 
         @Override
         public void onDisconnected(ControllerLink link) {
+            clockMonitor.removeReading(link.getAddress());
             if (link.equals(sessionLink)) {
                 sessionLink = null;
                 connected = false;

@@ -7,11 +7,13 @@ import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.Units;
 import io.tierlog.metadata.PartitionHealth;
+import io.tierlog.server.status.ClockStatus;
 import io.tierlog.server.status.ClusterStatus;
 import io.tierlog.server.status.ClusterStatus.Partition;
 import io.tierlog.server.status.ClusterStatus.Topic;
 import io.tierlog.server.status.ClusterStatus.Usage;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +51,7 @@ public final class StatusCommand extends ClientCommand {
                 .formatted(status.clusterId(), status.generation(), status.healthy() ? "healthy" : "needs attention"));
         text.append(formatControllers(status.controllers()))
                 .append(formatSummary(status))
+                .append(formatClocks(status.clocks()))
                 .append(formatProblems(status.problems()));
         text.append('\n').append(formatBrokers(status.brokers()));
         List<Topic> topics =
@@ -74,6 +77,18 @@ public final class StatusCommand extends ClientCommand {
                 .map(controller ->
                         controller.address() + " " + controller.state().name().toLowerCase(Locale.ROOT))
                 .collect(Collectors.joining(", ", "Controllers: ", "\n"));
+    }
+
+    private static String formatClocks(ClockStatus clocks) {
+        return clocks.nodes().stream()
+                .max(Comparator.comparingLong(node -> Math.abs(node.skewMs())))
+                .map(node -> "Clocks: cluster time is %s %s the median clock; the largest skew is %s (%s)\n"
+                        .formatted(
+                                Units.formatDuration(Math.abs(clocks.clusterTimeLagMs())),
+                                clocks.clusterTimeLagMs() < 0 ? "ahead of" : "behind",
+                                node.describeSkew(),
+                                node.node()))
+                .orElse("");
     }
 
     private static String formatSummary(ClusterStatus status) {

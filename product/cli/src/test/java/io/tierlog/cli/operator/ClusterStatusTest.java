@@ -3,6 +3,7 @@ package io.tierlog.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.broker.control.ClockMonitor;
 import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
@@ -63,6 +64,19 @@ class ClusterStatusTest {
 
         assertThat(StatusCommand.formatStatus(status))
                 .contains("60 s behind with uploads", "10 min", "cannot use the store: AccessDenied", "credentials");
+    }
+
+    @Test
+    void reportsClockSkewAsAProblemAndTheLagOfClusterTimeAsInformation() {
+        BrokerDescription broker = describeBroker(0, false);
+        broker.metrics().put(ClockMonitor.LAG_METRIC, 600.0);
+        broker.metrics().put(ClockMonitor.SKEW_METRIC, 59.0);
+        assertThat(StatusCommand.formatStatus(createStatus(true, Status.ACTIVE, broker)))
+                .contains(": healthy", "cluster time is 10 min behind", "59 s ahead (broker 1)");
+
+        broker.metrics().put(ClockMonitor.formatControllerMetric(new Endpoint("127.0.0.1", 9242)), -600.0);
+        assertThat(StatusCommand.formatStatus(createStatus(true, Status.ACTIVE, broker)))
+                .contains("needs attention", "The clock of the controller at 127.0.0.1:9242 is 10 min behind");
     }
 
     @Test

@@ -18,6 +18,12 @@ public sealed interface ControllerMessage {
     /** The status of any other controller; {@code haltReason} is set if it refuses to become active, and {@code waitReason} if it is in no quorum. */
     record Standby(@Nullable String haltReason, @Nullable String waitReason) implements ControllerMessage {}
 
+    /** Sent periodically by every controller, for monitoring only; {@code cluster} is null unless it is the active one. */
+    record ClockReading(long wallClockMs, @Nullable ClusterClocks cluster) implements ControllerMessage {}
+
+    /** The median of the nodes' wall clocks, and the cluster time at the same moment. */
+    record ClusterClocks(long medianWallClockMs, long clusterTimeMs) {}
+
     /** A part of an encoded image, whose last entry has {@code leadershipId}. */
     record SnapshotChunk(byte[] content, boolean last, long leadershipId) implements ControllerMessage {}
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The controller's metadata joined with each broker's local state. This is the document of {@code status --json}. */
@@ -33,6 +34,7 @@ public record ClusterStatus(
         boolean controllerReachable,
         List<Problem> problems,
         List<ControllerStatus> controllers,
+        ClockStatus clocks,
         List<Broker> brokers,
         List<Topic> topics) {
 
@@ -132,7 +134,11 @@ public record ClusterStatus(
         List<Topic> topics = cluster.topics().stream()
                 .map(entry -> joinTopic(entry, replicas))
                 .toList();
-        List<Problem> problems = HealthCheck.findProblems(cluster, brokers, errors, topics);
+        ClockStatus clocks = ClockStatus.fromDescriptions(cluster, descriptions);
+        List<Problem> problems = Stream.concat(
+                        HealthCheck.findProblems(cluster, brokers, errors, topics).stream(),
+                        clocks.findProblems().stream())
+                .toList();
         return new ClusterStatus(
                 cluster.clusterId(),
                 cluster.generation(),
@@ -140,6 +146,7 @@ public record ClusterStatus(
                 cluster.controllerReachable(),
                 problems,
                 cluster.controllers(),
+                clocks,
                 brokers,
                 topics);
     }

@@ -1,7 +1,11 @@
 package io.tierlog.simulation.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import io.tierlog.broker.control.ClockMonitor;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.Metrics;
 import io.tierlog.controller.Controller;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
@@ -105,6 +109,33 @@ class ClusterTimeTest {
         }
 
         assertThat(cluster.getImage().clusterTimeMs() - startTimeMs).isBetween(5_000L, 21_000L);
+    }
+
+    @Test
+    void exportsTheSkewOfEachNodeAndTheLagOfAStop() {
+        restartCluster(() -> simulation.runFor(Duration.ofHours(1)));
+        simulation.runFor(Duration.ofSeconds(5));
+        SimulatedNode leader = cluster.quorum.getLeader();
+        SimulatedNode standby = cluster.controllerNodes.stream()
+                .filter(node -> node != leader)
+                .findFirst()
+                .orElseThrow();
+        leader.shiftWallClock(YEAR);
+        cluster.brokers.get(2).node.shiftWallClock(YEAR);
+        standby.shiftWallClock(Duration.ofMinutes(-5));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        cluster.brokers.forEach((brokerId, broker) -> {
+            Metrics metrics = broker.node.getEnvironment().metrics();
+            assertThat(metrics.getValue(ClockMonitor.LAG_METRIC)).isCloseTo(3600, within(2.0));
+            assertThat(metrics.getValue(ClockMonitor.SKEW_METRIC))
+                    .isCloseTo(brokerId == 2 ? (double) YEAR.toSeconds() : 0, within(1.0));
+            for (SimulatedNode node : cluster.controllerNodes) {
+                assertThat(metrics.getValue(ClockMonitor.formatControllerMetric(new Endpoint(node.getName(), 1))))
+                        .isCloseTo(
+                                node == leader ? (double) YEAR.toSeconds() : node == standby ? -300 : 0, within(1.0));
+            }
+        });
     }
 
     private void assertMonotonicRateAfter(Runnable action) {
