@@ -17,7 +17,6 @@ import org.apache.kafka.common.protocol.Errors;
 /** The internal topic whose partitions hold the groups. The leader of a partition coordinates its groups. */
 public final class OffsetsTopic {
     private static final int PARTITION_COUNT = 16;
-    private static final int REPLICATION_FACTOR = 3;
 
     private OffsetsTopic() {}
 
@@ -30,7 +29,9 @@ public final class OffsetsTopic {
         return new ControllerRequest.CreateTopic(
                 Topic.OFFSETS_TOPIC_NAME,
                 PARTITION_COUNT,
-                Math.min(REPLICATION_FACTOR, image.listAssignableBrokers().size()),
+                Math.min(
+                        Topic.OFFSETS_REPLICATION_FACTOR,
+                        image.listAssignableBrokers().size()),
                 List.of(),
                 settings,
                 false);

@@ -8,6 +8,9 @@ public record Topic(UUID topicId, String name, TopicConfig config, List<Partitio
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
 
+    /** The replicas that each partition of the offsets topic gets, as soon as the cluster has that many brokers. */
+    public static final int OFFSETS_REPLICATION_FACTOR = 3;
+
     public Topic {
         partitions = PartitionList.copyOf(partitions);
     }

@@ -139,6 +139,11 @@ public final class EntryBuilder {
         elections.electWithoutUnavailableReplicas(isLongUnavailable);
     }
 
+    /** Gives the offsets topic the replicas that the cluster was too small for when the topic was created. */
+    public void growOffsetsTopic() {
+        new OffsetsTopicGrowth(entry, replicaSets).addReplicas();
+    }
+
     /** Removes completed deletions from the queue, and queues aborted uploads for their second pass. */
     public void confirmDeletions(List<Long> deletionIds) {
         List<Long> queuedIds = deletionIds.stream()

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Assigns the replicas of new partitions. The registered brokers form a ring on which racks alternate, and a partition's
@@ -44,13 +43,20 @@ final class ReplicaPlacer {
         }
 
         void addLeader(int leader) {
-            leaderCounts[leader]++;
-            replicaCounts[leader]++;
+            addReplicas(leader, leader, 1);
         }
 
         void addFollower(int leader, int follower) {
-            replicaCounts[follower]++;
-            pairCounts[leader][follower]++;
+            addReplicas(leader, follower, 1);
+        }
+
+        void addReplicas(int leader, int member, int count) {
+            replicaCounts[member] += count;
+            if (member == leader) {
+                leaderCounts[leader] += count;
+            } else {
+                pairCounts[leader][member] += count;
+            }
         }
 
         int getFollowerCost(int leader, int follower) {
@@ -58,7 +64,7 @@ final class ReplicaPlacer {
         }
     }
 
-    ReplicaPlacer(MetadataImage image, List<Partition> topicPartitions) {
+    ReplicaPlacer(MetadataImage image, ClusterLoad currentLoad, List<Partition> topicPartitions) {
         ring = buildRing(image.brokers().values());
         for (int index = 0; index < ring.size(); index++) {
             ringIndexesById.put(ring.get(index).brokerId(), index);
@@ -66,15 +72,13 @@ final class ReplicaPlacer {
         topicLoad = new Load(ring.size());
         clusterLoad = new Load(ring.size());
         topicPartitions.forEach(partition -> addPartition(topicLoad, partition));
-        image.forEachPartition((_, partition) -> addPartition(clusterLoad, partition));
+        currentLoad.forEachCount((placement, count) ->
+                clusterLoad.addReplicas(getRingIndex(placement.leaderId()), getRingIndex(placement.brokerId()), count));
     }
 
-    int getPartitionCount() {
-        return IntStream.of(clusterLoad.leaderCounts).sum();
-    }
-
-    int getReplicaCount() {
-        return IntStream.of(clusterLoad.replicaCounts).sum();
+    /** Returns {@code replicas} followed by {@code addedCount} others; requires that many other brokers that are not drained. */
+    List<Integer> extendReplicas(List<Integer> replicas, int addedCount) {
+        return addFollowers(replicas.stream().map(this::getRingIndex).toList(), replicas.size() + addedCount);
     }
 
     /** Requires an active broker and {@code replicationFactor} registered ones, not counting drained ones. */
@@ -82,16 +86,18 @@ final class ReplicaPlacer {
         // All leaders come first, so that the choice of followers sees their load.
         int[] leaders = new int[partitionCount];
         Arrays.setAll(leaders, _ -> placeLeader());
-        List<List<Integer>> assignments = new ArrayList<>();
-        for (int leader : leaders) {
-            List<Integer> members = new ArrayList<>(List.of(leader));
-            while (members.size() < replicationFactor) {
-                members.add(placeFollower(members));
-            }
-            assignments.add(
-                    members.stream().map(index -> ring.get(index).brokerId()).toList());
+        return Arrays.stream(leaders)
+                .mapToObj(leader -> addFollowers(List.of(leader), replicationFactor))
+                .toList();
+    }
+
+    /** Takes ring indexes, and returns broker ids. */
+    private List<Integer> addFollowers(List<Integer> firstMembers, int replicationFactor) {
+        List<Integer> members = new ArrayList<>(firstMembers);
+        while (members.size() < replicationFactor) {
+            members.add(placeFollower(members));
         }
-        return assignments;
+        return members.stream().map(index -> ring.get(index).brokerId()).toList();
     }
 
     private int placeLeader() {

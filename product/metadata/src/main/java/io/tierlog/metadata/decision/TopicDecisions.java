@@ -13,16 +13,19 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.TopicPolicy;
 import io.tierlog.metadata.rpc.ControllerRequest.AlterTopicSettings;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatePartitions;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Creation, growth, settings and deletion of topics. */
 final class TopicDecisions {
@@ -31,6 +34,10 @@ final class TopicDecisions {
     private static final int DEFAULT_REPLICATION_FACTOR = 3;
 
     private final PendingEntry entry;
+    private @Nullable ClusterLoad cachedLoad;
+
+    /** The topics that {@link #cachedLoad} describes. */
+    private @Nullable Map<UUID, Topic> cachedTopics;
 
     TopicDecisions(PendingEntry entry) {
         this.entry = entry;
@@ -58,11 +65,18 @@ final class TopicDecisions {
             throw new RequestException(
                     Errors.INVALID_PARTITIONS, "The number of partitions must be positive, but is " + partitionCount);
         }
-        List<PartitionState> states = createStates(config, List.of(), partitionCount, replicationFactor, assignments);
+        List<PartitionState> states = createStates(
+                TopicPolicy.selectPolicy(request.name()),
+                config,
+                List.of(),
+                partitionCount,
+                replicationFactor,
+                assignments);
         UUID topicId = createTopicId();
         if (!request.validateOnly()) {
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, request.name(), config));
             entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, states));
+            updateLoad(states);
         }
         return new CreatedTopic(topicId, partitionCount, replicationFactor, config.explicitSettings());
     }
@@ -83,6 +97,7 @@ final class TopicDecisions {
                             .formatted(topic.name(), currentCount, request.partitionCount()));
         }
         List<PartitionState> states = createStates(
+                topic.getPolicy(),
                 topic.config(),
                 topic.partitions(),
                 request.partitionCount() - currentCount,
@@ -90,6 +105,7 @@ final class TopicDecisions {
                 request.assignments());
         if (!request.validateOnly()) {
             entry.addRecord(new MetadataRecord.PartitionsAdded(topic.topicId(), states));
+            updateLoad(states);
         }
     }
 
@@ -126,6 +142,7 @@ final class TopicDecisions {
     }
 
     private List<PartitionState> createStates(
+            TopicPolicy policy,
             TopicConfig config,
             List<Partition> existingPartitions,
             int addedCount,
@@ -136,10 +153,13 @@ final class TopicDecisions {
         } else {
             validateAssignments(assignments, addedCount, replicationFactor);
         }
-        ReplicaPlacer placer = new ReplicaPlacer(entry.getImage(), existingPartitions);
-        long partitionCount = (long) placer.getPartitionCount() + addedCount;
-        long replicaCount = placer.getReplicaCount() + (long) addedCount * replicationFactor;
-        if (partitionCount > MetadataLimits.MAX_PARTITION_COUNT || replicaCount > MetadataLimits.MAX_REPLICA_COUNT) {
+        ClusterLoad load = obtainLoad();
+        long partitionCount = (long) load.getPartitionCount() + addedCount;
+        long replicaCount = load.getReplicaCount() + (long) addedCount * replicationFactor;
+        // Otherwise a cluster at its limit could have no consumer group.
+        if (!policy.internal()
+                && (partitionCount > MetadataLimits.MAX_PARTITION_COUNT
+                        || replicaCount > MetadataLimits.MAX_REPLICA_COUNT)) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
                     "With %d more partitions the cluster would have %d partitions and %d replicas; the limits are %d and %d"
@@ -150,8 +170,27 @@ final class TopicDecisions {
                                     MetadataLimits.MAX_PARTITION_COUNT,
                                     MetadataLimits.MAX_REPLICA_COUNT));
         }
-        return (assignments.isEmpty() ? placer.placeReplicas(addedCount, replicationFactor) : assignments)
+        return (assignments.isEmpty()
+                        ? new ReplicaPlacer(entry.getImage(), load, existingPartitions)
+                                .placeReplicas(addedCount, replicationFactor)
+                        : assignments)
                 .stream().map(replicas -> createState(replicas, config)).toList();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
+    private ClusterLoad obtainLoad() {
+        if (cachedLoad == null || cachedTopics != entry.getImage().topics()) {
+            cachedLoad = new ClusterLoad(entry.getImage());
+            cachedTopics = entry.getImage().topics();
+        }
+        return cachedLoad;
+    }
+
+    /** Requires that {@code addedStates} are the only change of partitions since {@link #obtainLoad}. */
+    private void updateLoad(List<PartitionState> addedStates) {
+        ClusterLoad load = Objects.requireNonNull(cachedLoad);
+        addedStates.forEach(state -> load.addPartition(state.replicas()));
+        cachedTopics = entry.getImage().topics();
     }
 
     private void validateReplicationFactor(int replicationFactor) {

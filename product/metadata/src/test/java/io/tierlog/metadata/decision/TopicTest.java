@@ -9,6 +9,7 @@ import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.AlterTopicSettings;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatePartitions;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
@@ -91,6 +92,55 @@ class TopicTest {
         assertRefused(
                 Errors.INVALID_TOPIC_EXCEPTION,
                 () -> cluster.sendRequest(new CreatePartitions(topicId, 8, List.of(), false)));
+    }
+
+    @Test
+    void addsReplicasToOffsetsTopicAsBrokersBecomeAvailable() {
+        TestCluster growing = new TestCluster(5);
+        growing.sendRequest(new ControllerRequest.SetBrokerDrained(5, true));
+        growing.setStatus(Status.FENCED, 2, 3, 4);
+        growing.createTopic(Topic.OFFSETS_TOPIC_NAME, 12, 1);
+        growing.runOperation(EntryBuilder::growOffsetsTopic);
+        assertThat(listOffsetsReplicas(growing)).containsOnly(List.of(1));
+
+        growing.setStatus(Status.ACTIVE, 2);
+        growing.runOperation(EntryBuilder::growOffsetsTopic);
+        assertThat(listOffsetsReplicas(growing)).containsOnly(List.of(1, 2), List.of(2, 1));
+
+        growing.setStatus(Status.ACTIVE, 3, 4);
+        growing.runOperation(EntryBuilder::growOffsetsTopic);
+        List<List<Integer>> replicas = listOffsetsReplicas(growing);
+        assertThat(replicas).allMatch(ids -> ids.size() == 3 && ids.containsAll(List.of(1, 2)) && !ids.contains(5));
+        assertThat(replicas.stream().map(List::getFirst)).containsOnly(1, 2, 3, 4);
+        growing.runOperation(EntryBuilder::growOffsetsTopic);
+        assertThat(listOffsetsReplicas(growing)).isEqualTo(replicas);
+    }
+
+    @Test
+    void balancesAndLimitsTopicsThatOneEntryCreates() {
+        TestCluster large = new TestCluster(3);
+        large.createTopic("first", MetadataLimits.MAX_PARTITION_COUNT - 300, 1);
+        large.runOperation(entry -> {
+            for (int index = 0; index < 300; index++) {
+                entry.decideRequest(new CreateTopic("checked-" + index, 1, 1, List.of(), new TreeMap<>(), true));
+                entry.decideRequest(new CreateTopic("topic-" + index, 1, 1, List.of(), new TreeMap<>(), false));
+            }
+            assertRefused(
+                    Errors.POLICY_VIOLATION,
+                    () -> entry.decideRequest(new CreateTopic("last", 1, 1, List.of(), new TreeMap<>(), false)));
+        });
+        int[] leaderCounts = new int[3];
+        large.image.forEachPartition(
+                (_, partition) -> leaderCounts[partition.state().leaderId() - 1]++);
+        assertThat(leaderCounts).containsOnly(MetadataLimits.MAX_PARTITION_COUNT / 3);
+        assertThat(large.createTopic(Topic.OFFSETS_TOPIC_NAME, 16, 3).partitions())
+                .hasSize(16);
+    }
+
+    private static List<List<Integer>> listOffsetsReplicas(TestCluster source) {
+        return source.image.getTopic(Topic.OFFSETS_TOPIC_NAME).partitions().stream()
+                .map(partition -> partition.state().replicas())
+                .toList();
     }
 
     @Test
