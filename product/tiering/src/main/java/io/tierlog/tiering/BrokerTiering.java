@@ -5,6 +5,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalStorage;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
@@ -83,8 +84,12 @@ public final class BrokerTiering {
                 environment.clock(), environment.metrics(), diskMonitor, coldReads, components, loop);
         scrubber.startShard(loop, shard.getReplicas());
         coldReads.addShardLoop(loop);
-        diskMonitor.addPressureListener(() -> loop.execute(shard::evaluateAllReplicas));
+        diskMonitor.addShard(() -> loop.execute(shard::evaluateAllReplicas));
         return shard;
+    }
+
+    public DiskBudget getDiskBudget() {
+        return diskMonitor;
     }
 
     public HistoryVerifier getVerifier() {
@@ -97,7 +102,8 @@ public final class BrokerTiering {
                 diskMonitor.getBacklogBytes(),
                 storage.getLogBytes(),
                 diskMonitor.getCapacityBytes(),
-                diskMonitor.getPressure(),
+                diskMonitor.getBacklogPressure(),
+                diskMonitor.getPressure() == DiskBudget.FULL_PRESSURE,
                 diskMonitor.estimateTimeUntilFullMs(),
                 failure == null ? null : failure.message(),
                 failure == null ? -1 : failure.wallClockMs(),

@@ -12,9 +12,6 @@ public interface ShardTiering {
     /** Passes each new image, before the changes of single partitions. Cluster time in it drives retention. */
     void updateImage(MetadataImage image);
 
-    /**
-     * Returns the part of this broker's capacity that data awaiting upload occupies: 0 without a backlog, and 1 or more
-     * when writes must be refused. Followers report it to their leaders. It costs one volatile read.
-     */
+    /** See {@link io.tierlog.storage.DiskBudget#getPressure}. */
     float getDiskPressure();
 }

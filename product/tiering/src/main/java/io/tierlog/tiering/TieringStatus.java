@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param backlogBytes the local batches, of leaders and followers, that are not yet uploaded
  * @param usedBytes all local batches
  * @param capacityBytes the capacity for batches
- * @param diskPressure see {@link ShardTiering#getDiskPressure}
+ * @param diskPressure the backlog's share of its capacity; from 1, producers are refused
+ * @param diskFull whether the broker can store no further batch, so that it leaves its ISRs
  * @param timeUntilFullMs when writes will be refused at the backlog's recent growth rate; -1 if it does not grow
  * @param lastStoreError the last failed store call, or null
  * @param lastStoreErrorTimeMs its wall-clock time, or -1
@@ -22,6 +23,7 @@ public record TieringStatus(
         long usedBytes,
         long capacityBytes,
         float diskPressure,
+        boolean diskFull,
         long timeUntilFullMs,
         @Nullable String lastStoreError,
         long lastStoreErrorTimeMs,

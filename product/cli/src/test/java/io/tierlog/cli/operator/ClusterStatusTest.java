@@ -91,7 +91,16 @@ class ClusterStatusTest {
                 20_000,
                 8000,
                 new TieringStatus(
-                        1000, 3000, 10_000, 0, storeFailing ? 600_000 : -1, "AccessDenied", 0, storeFailing, List.of()),
+                        1000,
+                        3000,
+                        10_000,
+                        0,
+                        false,
+                        storeFailing ? 600_000 : -1,
+                        "AccessDenied",
+                        0,
+                        storeFailing,
+                        List.of()),
                 List.of(new ReplicaStatus(new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0)),
                 new TreeMap<>());
     }

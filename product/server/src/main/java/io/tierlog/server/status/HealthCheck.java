@@ -134,7 +134,16 @@ final class HealthCheck {
     }
 
     private void checkDiskPressure(String name, TieringStatus tiering) {
-        if (tiering.diskPressure() >= DISK_PRESSURE_THRESHOLD) {
+        if (tiering.diskFull()) {
+            problems.add(
+                    new Problem(
+                            "%s stores no further records, because its disk is full: it holds %s, and %s are available to it"
+                                    .formatted(
+                                            name,
+                                            Units.formatBytes(tiering.usedBytes()),
+                                            Units.formatBytes(tiering.capacityBytes())),
+                            "Free space on its volume, or restore the uploads. It leaves its ISRs, and rejoins them when it has space."));
+        } else if (tiering.diskPressure() >= DISK_PRESSURE_THRESHOLD) {
             problems.add(
                     new Problem(
                             "%s is short of disk space: %s of %s are not uploaded"

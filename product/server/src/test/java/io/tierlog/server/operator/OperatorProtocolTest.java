@@ -46,7 +46,7 @@ class OperatorProtocolTest {
                 1,
                 10,
                 5,
-                new TieringStatus(1, 2, 3, 0.5f, -1, "timeout", 4, true, List.of("key")),
+                new TieringStatus(1, 2, 3, 0.5f, false, -1, "timeout", 4, true, List.of("key")),
                 List.of(new ReplicaStatus(partitionId, true, 1, 2, 3, 4, 5, 6, 7)),
                 new TreeMap<>(Map.of("count", 2.0)));
         OperatorRequest.DescribeBroker request = new OperatorRequest.DescribeBroker();

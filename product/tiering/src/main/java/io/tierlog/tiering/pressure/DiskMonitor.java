@@ -6,6 +6,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalStorage;
 import io.tierlog.tiering.limit.DecayingRate;
 import java.io.IOException;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * The capacity of one broker's data directory and the backlog's share of it. Thread-safe. The steps against pressure
  * begin at {@link #UPLOAD_PRIORITY_PRESSURE}, {@link #computeExcessBytes}, {@link #THROTTLE_PRESSURE} and 1, in that order.
  */
-public final class DiskMonitor {
+public final class DiskMonitor implements DiskBudget {
     /** From here on, uploads get priority and leaders close their open segments early. */
     public static final float UPLOAD_PRIORITY_PRESSURE = 0.25f;
 
@@ -40,8 +41,17 @@ public final class DiskMonitor {
     /** The part of the capacity that the backlog may take. The rest absorbs writes in flight and the offsets topic. */
     private static final double BACKLOG_FRACTION = 0.9;
 
-    /** The part of the capacity at which writes are refused even if the data is uploaded but cannot be evicted. */
-    private static final double FULL_FRACTION = 0.97;
+    /** The part of the capacity at which producers are refused even if the data is uploaded but cannot be evicted. */
+    private static final double REFUSAL_FRACTION = 0.95;
+
+    /** The part of the capacity that no batch may exceed, whether of a producer, the offsets topic or a follower. */
+    private static final double FULL_FRACTION = 0.98;
+
+    /** With more headroom than this at the last update, {@link #checkSpace} reads no other shard's counter. */
+    private static final long EXACT_CHECK_BYTES = 1L << 30;
+
+    private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
+    private static final int UNCOMMITTED_DIVISOR = 16;
 
     private final NodeEnvironment environment;
     private final Path dataDirectory;
@@ -53,7 +63,16 @@ public final class DiskMonitor {
     private final AtomicInteger backloggedReplicaCount = new AtomicInteger();
     private final List<Runnable> pressureListeners = new CopyOnWriteArrayList<>();
     private volatile long capacityBytes;
+    private volatile float backlogPressure;
     private volatile float pressure;
+    private volatile boolean nearLimit = true;
+
+    /** Whether other files leave the volume too little space to be of use. */
+    private volatile boolean volumeFull;
+
+    /** The size of the last batch that did not fit, until it would; otherwise 0. */
+    private volatile int refusedBytes;
+
     private volatile DecayingRate backlogGrowth;
 
     /** Owned by {@code loop}. */
@@ -84,12 +103,12 @@ public final class DiskMonitor {
         metrics.registerGauge(
                 "tiering_disk_pressure",
                 "The backlog's share of its capacity; at 1, writes are refused.",
-                this::getPressure);
+                this::getBacklogPressure);
         loop.execute(this::pollFileSystem);
     }
 
-    /** Runs {@code listener}, on any thread, after each poll that finds pressure or too many local bytes. */
-    public void addPressureListener(Runnable listener) {
+    /** Adds a shard, whose {@code listener} runs, on any thread, after each poll that finds pressure or too many local bytes. */
+    public void addShard(Runnable listener) {
         pressureListeners.add(listener);
     }
 
@@ -104,11 +123,39 @@ public final class DiskMonitor {
     /** Recomputes {@link #getPressure} after backlogs have changed or segments have been evicted. */
     public synchronized void updatePressure() {
         float backlogShare = (float) (backlogBytes.get() / (capacityBytes * BACKLOG_FRACTION));
-        pressure = storage.getLogBytes() >= capacityBytes * FULL_FRACTION ? Math.max(1, backlogShare) : backlogShare;
+        long logBytes = storage.getLogBytes();
+        if (logBytes < capacityBytes * REFUSAL_FRACTION && (fitsCapacity(refusedBytes) || logBytes == 0)) {
+            refusedBytes = 0;
+        }
+        nearLimit = capacityBytes * FULL_FRACTION - logBytes < EXACT_CHECK_BYTES;
+        backlogPressure = logBytes >= capacityBytes * REFUSAL_FRACTION ? Math.max(1, backlogShare) : backlogShare;
+        pressure = volumeFull || refusedBytes > 0 ? FULL_PRESSURE : backlogPressure;
     }
 
+    @Override
     public float getPressure() {
         return pressure;
+    }
+
+    /** Like {@link #getPressure}, but finite on a full disk too. */
+    public float getBacklogPressure() {
+        return backlogPressure;
+    }
+
+    @Override
+    public boolean checkSpace(int sizeBytes) {
+        if (pressure != FULL_PRESSURE && nearLimit && !fitsCapacity(sizeBytes)) {
+            refusedBytes = sizeBytes;
+            updatePressure();
+            return false;
+        }
+        return pressure != FULL_PRESSURE;
+    }
+
+    @Override
+    public long getUncommittedLimitBytes() {
+        return Math.min(MAX_UNCOMMITTED_BYTES, capacityBytes / UNCOMMITTED_DIVISOR)
+                / Math.max(1, pressureListeners.size());
     }
 
     public boolean hasUploadPriority() {
@@ -130,7 +177,7 @@ public final class DiskMonitor {
 
     /** Returns how many bytes of uploaded segments should be evicted early; 0 or less for none. */
     public long computeExcessBytes() {
-        return storage.getLogBytes() - (long) (capacityBytes * EVICTION_FRACTION);
+        return storage.getLogBytes() + refusedBytes - (long) (capacityBytes * EVICTION_FRACTION);
     }
 
     /** Returns when writes will be refused at the backlog's recent growth rate, or -1 if it does not grow. */
@@ -149,6 +196,10 @@ public final class DiskMonitor {
         return Math.max(1, Math.max(configuredBytes / 2, configuredBytes - storage.getOverheadBytes()));
     }
 
+    private boolean fitsCapacity(int sizeBytes) {
+        return storage.getLogBytes() + sizeBytes <= capacityBytes * FULL_FRACTION;
+    }
+
     private void pollFileSystem() {
         loop.handleCompletion(worker.submit(this::measureCapacityBytes), this::finishPoll, error -> {
             LOG.warn("Cannot measure the free space of directory={}: {}", dataDirectory, error.toString());
@@ -160,6 +211,9 @@ public final class DiskMonitor {
         Disk disk = environment.disk();
         long reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes(dataDirectory) / 20);
         long availableBytes = storage.getLogBytes() + disk.getUsableBytes(dataDirectory) - reserveBytes;
+        // The higher threshold for leaving the state keeps a broker from rejoining ISRs that it would leave again at
+        // once.
+        volumeFull = availableBytes < reserveBytes / (volumeFull ? 2 : 4);
         return Math.clamp(availableBytes, 1, computeConfiguredCapacityBytes());
     }
 
@@ -181,7 +235,8 @@ public final class DiskMonitor {
         if (pressure >= 1 && !refusalLogged) {
             refusalLogged = true;
             LOG.warn(
-                    "Writes are refused until uploads free space: backlogBytes={}, localBytes={}, capacityBytes={}",
+                    "Writes are refused until space is freed: volumeFull={}, backlogBytes={}, localBytes={}, capacityBytes={}",
+                    volumeFull,
                     backlogBytes.get(),
                     storage.getLogBytes(),
                     capacityBytes);
