@@ -1,6 +1,7 @@
 package io.tierlog.simulation;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.Simulation;
@@ -134,7 +135,7 @@ final class FinalScenarios {
                 "Restoring the controllers, without the disks of brokers {}",
                 erasedBrokers.stream().map(SimulatedBroker::getBrokerId).toList());
         cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
-        erasedBrokers.forEach(broker -> broker.getNode().getDisk().erase());
+        eraseDisks(erasedBrokers);
         operator.restoreControllers();
         cluster.startAllNodes();
         // With two erased disks, an unknown reassignment could have made them a partition's whole ISR.
@@ -148,30 +149,42 @@ final class FinalScenarios {
                 .toList());
     }
 
-    private void recoverPartitions(List<PartitionId> lostPartitions) {
-        simulation.runUntil(() -> lostPartitions.stream()
-                .allMatch(
-                        partitionId -> cluster.getPartition(partitionId).state().readOnly()));
+    /** Only {@code affectedPartitions} may need {@code partition recover}; every other one must resume by itself. */
+    private void recoverPartitions(List<PartitionId> affectedPartitions) {
+        simulation.runUntil(() -> cluster.getBrokers().stream().allMatch(broker -> broker.findReadyBroker() != null)
+                && affectedPartitions.stream()
+                        .allMatch(partitionId ->
+                                cluster.getPartition(partitionId).state().leaderId() != PartitionState.NO_LEADER));
         // Responses from before the loss may still be on their way to consumers.
         simulation.runFor(Duration.ofSeconds(1));
-        lostPartitions.forEach(checker::acceptTailLoss);
+        List<PartitionId> lostPartitions = affectedPartitions.stream()
+                .filter(partitionId -> cluster.getPartition(partitionId).state().readOnly())
+                .toList();
+        // A read-only partition serves only its uploaded records.
+        lostPartitions.forEach(partitionId -> checker.getHistory(partitionId)
+                .removeRecordsFrom(cluster.getPartition(partitionId).remoteLog().endOffset()));
         workload.readEverything();
         for (PartitionId partitionId : lostPartitions) {
             operator.repeatUntil(
-                    "a gap",
-                    () -> !checker.getCommits(partitionId).getGaps().isEmpty(),
+                    "a writable leader",
+                    () -> cluster.getPartition(partitionId).state().hasWritableLeader(),
                     () -> operator.sendRecovery(partitionId, false));
         }
         cluster.waitUntilHealthy();
+        checker.getSurvivalCheck().checkRecovery();
         workload.checkHistory();
     }
 
     private void eraseAllBrokers() {
-        for (SimulatedBroker broker : cluster.getBrokers()) {
-            broker.getNode().losePower();
-            broker.getNode().getDisk().erase();
-        }
+        cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
+        eraseDisks(cluster.getBrokers());
         cluster.startAllNodes();
+    }
+
+    private void eraseDisks(List<SimulatedBroker> brokers) {
+        checker.getSurvivalCheck()
+                .destroyDisks(() ->
+                        brokers.forEach(broker -> broker.getNode().getDisk().erase()));
     }
 
     private void checkBucketCleanup() {

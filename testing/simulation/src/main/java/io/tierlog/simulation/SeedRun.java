@@ -10,6 +10,7 @@ import io.tierlog.simulation.cluster.SimulatedCluster;
 import io.tierlog.simulation.fault.Disasters;
 import io.tierlog.simulation.fault.FaultInjector;
 import io.tierlog.simulation.fault.Incident;
+import io.tierlog.simulation.fault.Operator;
 import io.tierlog.simulation.fault.Outages;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
@@ -101,6 +102,10 @@ public final class SeedRun {
         boolean commitsOffsets = random.nextInt(incident == Incident.FULL_DISKS ? 2 : 4) == 0;
         workload.startClients(random.nextInt(1, 4), settings, commitsOffsets);
         LOG.info("Created partitions={} with settings={}", workload.getAllPartitions(), settings);
+        if (incident == Incident.RESTORE) {
+            // Nothing can report the loss of a topic that neither a snapshot nor a disk knows.
+            simulation.runFor(Duration.ofMillis(500));
+        }
     }
 
     private void runWithFaults() {
@@ -114,7 +119,9 @@ public final class SeedRun {
         runIncident(faults);
         LOG.info("Ending the faults");
         faults.stopFaults();
+        new Operator(cluster, checker).undrainBrokers();
         workload.finishClients();
+        faults.checkIntactDisks();
     }
 
     private void runIncident(FaultInjector faults) {

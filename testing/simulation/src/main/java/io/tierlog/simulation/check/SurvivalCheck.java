@@ -72,8 +72,7 @@ public final class SurvivalCheck {
         findFirstLostOffsets().forEach(this::acceptLoss);
     }
 
-    /** Accepts that the next gap of the partition skips the records from {@code offset} on. */
-    public void acceptLoss(PartitionId partitionId, long offset) {
+    private void acceptLoss(PartitionId partitionId, long offset) {
         LOG.info("The records of partition={} from offset={} on have no copy", partitionId, offset);
         firstLostOffsets.put(partitionId, offset);
         lossCounts.merge(partitionId, 1, Integer::sum);
@@ -161,8 +160,11 @@ public final class SurvivalCheck {
             if (partition == null) {
                 return;
             }
-            Set<Long> storedOffsets = Stream.concat(
-                            copies.stream(), StoredRecords.readObjects(cluster, partitionId).stream())
+            List<StoredRecord> uploadedRecords = StoredRecords.readObjects(cluster, partitionId);
+            if (!uploadedRecords.isEmpty()) {
+                LOG.info("An uncommitted object has {}", uploadedRecords.getLast());
+            }
+            Set<Long> storedOffsets = Stream.concat(copies.stream(), uploadedRecords.stream())
                     .filter(stored -> stored.partitionId().equals(partitionId)
                             && commits.isCommitted(stored.offset(), stored.epoch()))
                     .map(StoredRecord::offset)

@@ -99,13 +99,6 @@ public final class InvariantChecker {
         return survivalCheck;
     }
 
-    /** Accepts the loss of the records above the remote end offset, after the destruction of every disk. */
-    public void acceptTailLoss(PartitionId partitionId) {
-        long endOffset = cluster.getPartition(partitionId).remoteLog().endOffset();
-        getHistory(partitionId).removeRecordsFrom(endOffset);
-        survivalCheck.acceptLoss(partitionId, endOffset);
-    }
-
     /** Starts again from a restored image, which may have an older log start offset and other copies of recent segments. */
     public void acceptRestore() {
         for (Observation observation : observations.values()) {
@@ -172,7 +165,7 @@ public final class InvariantChecker {
             } else if (partition.remoteLog() != previous.remoteLog()) {
                 checkRemoteChain(observation, previous, partition.remoteLog(), image.clusterId());
             }
-            if (previous != null && partition.state() != previous.state()) {
+            if (previous != null && partition != previous && !partition.state().equals(previous.state())) {
                 LOG.debug(
                         "partition={} is now {}",
                         observation.history.getPartitionId().index(),

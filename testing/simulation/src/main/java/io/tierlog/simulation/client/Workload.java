@@ -2,6 +2,7 @@ package io.tierlog.simulation.client;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -10,12 +11,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The clients of one seed: producers, consumers and offset probes on every partition of one topic, and committers. */
 public final class Workload {
     public static final String TOPIC_NAME = "events";
 
+    private static final int MAX_PARTITION_COUNT = 4;
     private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
 
     private final SimulatedCluster cluster;
@@ -29,6 +32,8 @@ public final class Workload {
     private final List<SimulatedCommitter> committers = new ArrayList<>();
     private List<PartitionId> offsetsPartitions = List.of();
     private Duration produceInterval = Duration.ZERO;
+    private int requestedPartitionCount;
+    private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
     private boolean discovering;
     private boolean reading;
 
@@ -87,6 +92,18 @@ public final class Workload {
         scheduleDiscovery();
     }
 
+    /** Requests one more partition, without waiting for it. */
+    public void requestPartition() {
+        requestedPartitionCount = Math.min(MAX_PARTITION_COUNT, partitions.size() + 1);
+        createRequestedPartitions();
+    }
+
+    /** Repeats the request of {@link #requestPartition}. */
+    public void createRequestedPartitions() {
+        creation = cluster.sendToController(
+                new ControllerRequest.CreatePartitions(getTopicId(), requestedPartitionCount, List.of(), false));
+    }
+
     public void seekReplayConsumers() {
         replayConsumers.forEach(SimulatedConsumer::seekRandomly);
     }
@@ -108,6 +125,13 @@ public final class Workload {
 
     /** Runs until the cluster is healthy and every client has finished its work. No fault may be active. */
     public void finishClients() {
+        // An earlier request with an unknown outcome must not add a partition later.
+        simulation.runUntil(() -> {
+            if (creation.isDone() && !hasRequestedPartitions()) {
+                createRequestedPartitions();
+            }
+            return hasRequestedPartitions();
+        });
         discoverPartitions();
         discovering = false;
         producers.forEach(SimulatedProducer::stopProducing);
@@ -144,6 +168,11 @@ public final class Workload {
         consumer.startConsuming();
         simulation.runUntil(consumer::hasReadEverything);
         consumer.stopConsuming();
+    }
+
+    private boolean hasRequestedPartitions() {
+        return requestedPartitionCount == 0
+                || cluster.getImage().getPartition(new PartitionId(getTopicId(), requestedPartitionCount - 1)) != null;
     }
 
     private void scheduleDiscovery() {

@@ -20,7 +20,6 @@ import java.util.random.RandomGenerator;
 /** Sends the requests of administrative commands, with random arguments and without waiting. Any of them may be refused. */
 final class AdminChanges {
     private static final int REPLICATION_FACTOR = 3;
-    private static final int MAX_PARTITION_COUNT = 4;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -63,14 +62,6 @@ final class AdminChanges {
 
     void unregisterBroker(int brokerId) {
         cluster.sendToController(new ControllerRequest.UnregisterBroker(brokerId));
-    }
-
-    void createPartition() {
-        int partitionCount = workload.getPartitions().size() + 1;
-        if (partitionCount <= MAX_PARTITION_COUNT) {
-            cluster.sendToController(
-                    new ControllerRequest.CreatePartitions(workload.getTopicId(), partitionCount, List.of(), false));
-        }
     }
 
     void changeMinIsrSize() {

@@ -2,7 +2,6 @@ package io.tierlog.simulation.fault;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
-import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.SimulatedDisk;
@@ -139,7 +138,7 @@ public final class Disasters {
                     .setFaultInjector(
                             call -> call.key().startsWith("data/") ? StoreFault.NONE : StoreFault.UNAVAILABLE);
             adminChanges.rebalancePartitions();
-            adminChanges.createPartition();
+            workload.requestPartition();
             runRandomTime(3_000);
         }
         simulation.getNodes().forEach(SimulatedNode::losePower);
@@ -160,7 +159,7 @@ public final class Disasters {
     public void recoverBesideIsolatedReplicas() {
         settleDiskFaults();
         faults.stopFaults();
-        undrainBrokers();
+        operator.undrainBrokers();
         // A reader that moves between both leaders would see the latest offset decrease.
         workload.stopReaders();
         cluster.waitUntilHealthy();
@@ -265,7 +264,7 @@ public final class Disasters {
         }
         runRandomTime(2_000);
         faults.stopFaults();
-        undrainBrokers();
+        operator.undrainBrokers();
         operator.repeatUntil(
                 "healthy partitions",
                 () -> cluster.isHealthy()
@@ -285,22 +284,11 @@ public final class Disasters {
 
     /** A restore may omit a partition that no broker has heard of. Clients wait for it, so it is created again. */
     private void recreateEmptyPartitions() {
-        List<PartitionId> missingPartitions = new ArrayList<>(workload.getPartitions());
-        missingPartitions.removeAll(workload.getExistingPartitions());
-        if (cluster.isHealthy() && !missingPartitions.isEmpty()) {
-            cluster.sendToController(new ControllerRequest.CreatePartitions(
-                    workload.getTopicId(), workload.getPartitions().size(), List.of(), false));
+        if (cluster.isHealthy()
+                && workload.getExistingPartitions().size()
+                        < workload.getAllPartitions().size()) {
+            workload.createRequestedPartitions();
         }
-    }
-
-    private void undrainBrokers() {
-        operator.repeatUntil(
-                "undrained brokers",
-                () -> cluster.getImage().brokers().values().stream().noneMatch(BrokerRegistration::drained),
-                () -> CompletableFuture.allOf(cluster.getBrokers().stream()
-                        .map(broker -> cluster.sendToController(
-                                new ControllerRequest.SetBrokerDrained(broker.getBrokerId(), false)))
-                        .toArray(CompletableFuture<?>[]::new)));
     }
 
     private boolean isWritable(PartitionId partitionId) {

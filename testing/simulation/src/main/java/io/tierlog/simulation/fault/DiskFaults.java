@@ -9,7 +9,9 @@ import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ final class DiskFaults {
     /** Damage may stay unnoticed until the segment is uploaded. */
     private final Map<PartitionId, Long> damagedEndOffsets = new HashMap<>();
 
+    private final Set<SimulatedBroker> damagedBrokers = new HashSet<>();
     private boolean unnoticedFault;
     private boolean stopped;
 
@@ -48,6 +51,18 @@ final class DiskFaults {
 
     void forgetFaults() {
         unnoticedFault = false;
+    }
+
+    void checkIntactDisks() {
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            for (Path path : broker.getNode().getDisk().listFiles()) {
+                if (path.startsWith(SimulatedBroker.DATA_DIRECTORY.resolve("quarantine"))
+                        && !damagedBrokers.contains(broker)) {
+                    throw new AssertionError("brokerId=%d has path=%s, although none of its files was damaged"
+                            .formatted(broker.getBrokerId(), path));
+                }
+            }
+        }
     }
 
     void eraseDisk(SimulatedBroker broker) {
@@ -110,6 +125,7 @@ final class DiskFaults {
         // A later copy of the disk would bring the damage back as a second fault.
         snapshots.computeIfAbsent(broker.getBrokerId(), brokerId -> disk.takeSnapshot());
         unnoticedFault = true;
+        damagedBrokers.add(broker);
         LOG.info("Damaging {} on brokerId={}", path, broker.getBrokerId());
         if (random.nextBoolean()) {
             disk.corruptFile(path, random.nextLong(sizeBytes));

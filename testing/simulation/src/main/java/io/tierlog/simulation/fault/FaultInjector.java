@@ -59,7 +59,7 @@ public final class FaultInjector {
         this.diskFaults = new DiskFaults(cluster, workload);
         this.clockFaults = new ClockFaults(cluster, timer);
         this.adminChanges = new AdminChanges(cluster, checker, workload);
-        List<FaultKind> kinds = new ArrayList<>(FaultKind.getDefaultKinds());
+        List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
         Collections.shuffle(kinds, random);
         int kindCount = random.nextInt(3, kinds.size() + 1);
         this.enabledKinds = new ArrayList<>(kinds.subList(0, kindCount));
@@ -85,6 +85,11 @@ public final class FaultInjector {
         }
         timer.repairAll();
         cluster.startAllNodes();
+    }
+
+    /** Checks that no broker whose files are undamaged has treated any as damaged. */
+    public void checkIntactDisks() {
+        diskFaults.checkIntactDisks();
     }
 
     FaultTimer getTimer() {
@@ -159,7 +164,7 @@ public final class FaultInjector {
                         () -> adminChanges.undrainBroker(broker.getBrokerId()));
             case REPLACE -> replaceBroker(broker);
             case REBALANCE -> adminChanges.rebalancePartitions();
-            case CREATE_PARTITIONS -> adminChanges.createPartition();
+            case CREATE_PARTITIONS -> workload.requestPartition();
             case MIN_ISR_CHANGE -> adminChanges.changeMinIsrSize();
             case RETENTION_CHANGE -> changeRetention(node);
             case DELETE_RECORDS -> adminChanges.deleteRecords();

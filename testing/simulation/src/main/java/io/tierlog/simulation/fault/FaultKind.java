@@ -1,8 +1,5 @@
 package io.tierlog.simulation.fault;
 
-import java.util.EnumSet;
-import java.util.Set;
-
 /** The short faults and administrative changes that overlap at random throughout a seed. */
 public enum FaultKind {
     CRASH,
@@ -40,10 +37,5 @@ public enum FaultKind {
     /** A retention limit changes, often while the leader receives no metadata. */
     RETENTION_CHANGE,
     DELETE_RECORDS,
-    FLUSH;
-
-    /** Returns the kinds that a seed draws without {@code --faults}. */
-    static Set<FaultKind> getDefaultKinds() {
-        return EnumSet.complementOf(EnumSet.of(RETENTION_CHANGE));
-    }
+    FLUSH
 }

@@ -1,6 +1,7 @@
 package io.tierlog.simulation.fault;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
@@ -44,6 +45,17 @@ public final class Operator {
         simulation.getNodes().forEach(SimulatedNode::losePower);
         cluster.getControllers().restoreFromBucket();
         checker.acceptRestore();
+    }
+
+    /** Runs until no broker is drained. */
+    public void undrainBrokers() {
+        repeatUntil(
+                "undrained brokers",
+                () -> cluster.getImage().brokers().values().stream().noneMatch(BrokerRegistration::drained),
+                () -> CompletableFuture.allOf(cluster.getBrokers().stream()
+                        .map(broker -> cluster.sendToController(
+                                new ControllerRequest.SetBrokerDrained(broker.getBrokerId(), false)))
+                        .toArray(CompletableFuture<?>[]::new)));
     }
 
     /** Runs {@code command} about once a second until {@code isDone} holds. */

@@ -4,20 +4,26 @@ import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.cli.cluster.NodeName.Kind;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.history.checker.TimeInterval;
+import io.tierlog.systemtests.history.recorder.HistoryRecorder;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
-import java.util.function.LongSupplier;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,10 +31,12 @@ import org.slf4j.LoggerFactory;
 final class RandomFaults {
     private static final Logger LOG = LoggerFactory.getLogger(RandomFaults.class);
 
-    /** An upper bound for starting nodes on a machine with idle cores. On two busy cores a start takes up to 40 s. */
-    private static final Duration EXPECTED_START_DURATION = Duration.ofSeconds(5);
+    /** A part of a fault. */
+    interface Step {
+        void runStep() throws Exception;
+    }
 
-    private enum FaultKind {
+    enum FaultKind {
         KILL_BROKER,
         KILL_LEADER_AHEAD_OF_FOLLOWERS,
         KILL_TWO_BROKERS,
@@ -42,38 +50,48 @@ final class RandomFaults {
         ERASE_CONTROLLER,
         ROLL_BACK_BROKER,
         STORE_OUTAGE_AND_KILL,
-        STORE_ERRORS
+        STORE_ERRORS,
+        REASSIGN_AND_KILL,
+        DRAIN_AND_REBALANCE,
+        REPLACE_AND_REBALANCE,
+        CREATE_PARTITION,
+        UNMOUNT_ALL_DISKS,
+        INACCESSIBLE_CHECKPOINTS,
+        ERASE_SEVERAL_DISKS,
+        ROLL_BACK_ALL_DISKS,
+        RESTORE_AFTER_REASSIGNMENT
     }
 
     private final TestCluster cluster;
-    private final TopicPartition busiestPartition;
+    private final HistoryRecorder recorder;
+    private final FaultTarget target;
+    private final Disasters disasters;
     private final Random random;
-    private final LongSupplier historyClock;
-    private final List<TimeInterval> slowStartIntervals = new ArrayList<>();
 
-    RandomFaults(TestCluster cluster, TopicPartition busiestPartition, long seed, LongSupplier historyClock) {
-        this.historyClock = historyClock;
-        this.busiestPartition = busiestPartition;
+    RandomFaults(TestCluster cluster, HistoryRecorder recorder, long seed) {
         this.cluster = cluster;
+        this.recorder = recorder;
+        target = new FaultTarget(cluster, recorder::getTimeNanos);
+        disasters = new Disasters(cluster, target, recorder);
         random = new Random(seed);
     }
 
-    /** Injects every kind of fault, in random order, {@code roundCount} times. All nodes run when it returns. */
-    void injectFaults(int roundCount) throws Exception {
+    /** Injects each of {@code selectedKinds}, in random order, {@code roundCount} times. All nodes run when it returns. */
+    void injectFaults(List<FaultKind> selectedKinds, int roundCount) throws Exception {
         for (int round = 0; round < roundCount; round++) {
-            List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
+            List<FaultKind> kinds = new ArrayList<>(selectedKinds);
             Collections.shuffle(kinds, random);
             for (FaultKind kind : kinds) {
                 Thread.sleep(random.nextLong(2000));
                 injectFault(kind, shuffleNodes(Kind.BROKER), shuffleNodes(Kind.CONTROLLER));
             }
         }
-        waitForRecovery();
+        target.waitForRecovery();
     }
 
-    /** Returns the part of each start of nodes that exceeded {@link #EXPECTED_START_DURATION}. */
-    List<TimeInterval> getSlowStartIntervals() {
-        return slowStartIntervals;
+    /** Returns the times during which the faults' own steps, such as slow starts, kept every client from succeeding. */
+    List<TimeInterval> getExcludedIntervals() {
+        return target.getExcludedIntervals();
     }
 
     private void injectFault(FaultKind kind, List<NodeName> brokers, List<NodeName> controllers) throws Exception {
@@ -88,15 +106,16 @@ final class RandomFaults {
             case KILL_BROKER -> killAndRestart(broker);
             case KILL_LEADER_AHEAD_OF_FOLLOWERS -> {
                 // On loopback, followers otherwise have nearly every record of a killed leader.
-                waitForRecovery();
-                NodeName leader = cluster.getClients().findLeader(busiestPartition);
+                target.waitForRecovery();
+                NodeName leader =
+                        cluster.getClients().findLeader(recorder.getPartitions().getFirst());
                 NodeName[] followers =
                         brokers.stream().filter(node -> !node.equals(leader)).toArray(NodeName[]::new);
                 cluster.pauseNodes(followers);
                 Thread.sleep(300);
                 cluster.killNodes(leader);
                 cluster.resumeNodes(followers);
-                startNodes(leader);
+                target.startNodes(leader);
             }
             case KILL_TWO_BROKERS -> killAndRestart(broker, brokers.get(1));
             case KILL_BROKER_AND_CONTROLLER -> killAndRestart(broker, controller);
@@ -105,7 +124,7 @@ final class RandomFaults {
                         Stream.concat(brokers.stream(), controllers.stream()).toArray(NodeName[]::new));
             case STOP_BROKER -> {
                 cluster.stopNodes(broker);
-                startNodes(broker);
+                target.startNodes(broker);
             }
             case PAUSE_BROKER -> pauseAndResume(broker);
             case PAUSE_CONTROLLER -> pauseAndResume(controller);
@@ -121,6 +140,22 @@ final class RandomFaults {
             }
             // These stay in force during the following faults.
             case STORE_ERRORS -> cluster.getStoreFaults().setRules(createStoreErrorRules());
+            case REASSIGN_AND_KILL -> {
+                reassignPartitions();
+                killAndRestart(broker);
+            }
+            case DRAIN_AND_REBALANCE -> drainAndRebalance(broker);
+            case REPLACE_AND_REBALANCE -> replaceAndRebalance(broker, brokers.get(1));
+            case CREATE_PARTITION -> createPartition();
+            case UNMOUNT_ALL_DISKS -> disasters.unmountDisks(brokers.toArray(NodeName[]::new));
+            case INACCESSIBLE_CHECKPOINTS -> disasters.makeCheckpointsInaccessible(brokers.toArray(NodeName[]::new));
+            case ERASE_SEVERAL_DISKS -> disasters.eraseDisks(brokers.toArray(NodeName[]::new));
+            case ROLL_BACK_ALL_DISKS -> disasters.rollBackDisks(brokers.toArray(NodeName[]::new));
+            case RESTORE_AFTER_REASSIGNMENT ->
+                disasters.restoreControllers(() -> {
+                    reassignPartitions();
+                    createPartition();
+                });
         }
     }
 
@@ -139,16 +174,7 @@ final class RandomFaults {
     private void killAndRestart(NodeName... nodes) throws Exception {
         cluster.killNodes(nodes);
         Thread.sleep(random.nextLong(1500));
-        startNodes(nodes);
-    }
-
-    private void startNodes(NodeName... nodes) throws Exception {
-        long expectedEndNanos = historyClock.getAsLong() + EXPECTED_START_DURATION.toNanos();
-        cluster.startNodes(nodes);
-        long endNanos = historyClock.getAsLong();
-        if (endNanos > expectedEndNanos) {
-            slowStartIntervals.add(new TimeInterval(expectedEndNanos, endNanos));
-        }
+        target.startNodes(nodes);
     }
 
     private void pauseAndResume(NodeName... nodes) throws Exception {
@@ -159,39 +185,77 @@ final class RandomFaults {
 
     /** The guarantees cover the loss of one disk at a time, so the cluster recovers before and after. */
     private void eraseAndRestart(NodeName node) throws Exception {
-        waitForRecovery();
+        target.waitForRecovery();
         cluster.eraseNodes(node);
-        startNodes(node);
-        waitForRecovery();
+        target.startNodes(node);
+        target.waitForRecovery();
     }
 
     /** Returns the broker with a copy of its disk that is some seconds old. */
     private void rollBackDisk(NodeName broker) throws Exception {
-        Path dataDirectory = cluster.getDirectory().getNode(broker).getDataDirectory();
-        Path copy = dataDirectory.resolveSibling("old-data");
         cluster.killNodes(broker);
-        try (Stream<Path> paths = Files.walk(dataDirectory)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, copy.resolve(dataDirectory.relativize(path)));
-            }
-        }
-        startNodes(broker);
-        waitForRecovery();
+        Path copy = target.copyDisk(broker, "old-data");
+        target.startNodes(broker);
+        target.waitForRecovery();
         sleepDuringFault();
-        cluster.eraseNodes(broker);
-        Files.move(copy, dataDirectory);
-        startNodes(broker);
-        waitForRecovery();
+        cluster.killNodes(broker);
+        target.replaceDisk(broker, copy);
+        target.startNodes(broker);
+        target.waitForRecovery();
     }
 
-    private void waitForRecovery() throws Exception {
-        for (String topic : cluster.getClients()
-                .getAdmin()
-                .listTopics(new ListTopicsOptions().listInternal(true))
-                .names()
-                .get()) {
-            cluster.getClients().waitForFullIsr(topic);
+    /** Moves each of the recorder's partitions to three random brokers. */
+    private void reassignPartitions() throws Exception {
+        Map<TopicPartition, Optional<NewPartitionReassignment>> reassignments = new HashMap<>();
+        for (TopicPartition partition : recorder.getPartitions()) {
+            List<Integer> brokerIds = shuffleNodes(Kind.BROKER).stream()
+                    .limit(3)
+                    .map(NodeName::id)
+                    .toList();
+            reassignments.put(partition, Optional.of(new NewPartitionReassignment(brokerIds)));
         }
+        cluster.getClients()
+                .getAdmin()
+                .alterPartitionReassignments(reassignments)
+                .all()
+                .get();
+    }
+
+    private void createPartition() throws Exception {
+        TopicPartition partition = recorder.addPartition();
+        try {
+            cluster.getClients()
+                    .getAdmin()
+                    .createPartitions(Map.of(partition.topic(), NewPartitions.increaseTo(partition.partition() + 1)))
+                    .all()
+                    .get();
+        } catch (ExecutionException failure) {
+            // The client repeats a request that has timed out, although it may have taken effect.
+            if (!(failure.getCause() instanceof InvalidPartitionsException)) {
+                throw failure;
+            }
+        }
+    }
+
+    private void drainAndRebalance(NodeName broker) throws Exception {
+        target.waitForRecovery();
+        cluster.runCommand("broker", "drain", "--broker=" + broker.id()).requireSuccess();
+        cluster.runCommand("broker", "undrain", "--broker=" + broker.id()).requireSuccess();
+        cluster.runCommand("partition", "rebalance").requireSuccess();
+    }
+
+    /** The replaced broker is dead, and returns afterwards with its disk. */
+    private void replaceAndRebalance(NodeName broker, NodeName successor) throws Exception {
+        target.waitForRecovery();
+        cluster.killNodes(broker);
+        Conditions.waitUntil(
+                broker + " is fenced",
+                () -> cluster.getClients().getAdmin().describeCluster().nodes().get().stream()
+                        .noneMatch(node -> node.id() == broker.id()));
+        cluster.runCommand("broker", "replace", "--broker=" + broker.id(), "--with=" + successor.id())
+                .requireSuccess();
+        target.startNodes(broker);
+        cluster.runCommand("partition", "rebalance").requireSuccess();
     }
 
     private void sleepDuringFault() throws InterruptedException {

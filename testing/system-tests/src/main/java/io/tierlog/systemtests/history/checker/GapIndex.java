@@ -80,7 +80,7 @@ final class GapIndex {
                         error.partition(),
                         error.startNanos(),
                         error.endNanos(),
-                        mapOffset(error.partition(), error.offset()),
+                        mapLastOffset(error.partition(), error.offset()),
                         error.truncated());
             case Event.OffsetQuery query ->
                 new Event.OffsetQuery(
@@ -90,7 +90,7 @@ final class GapIndex {
                         query.endNanos(),
                         query.targetTimestamp(),
                         query.kind() == QueryKind.LATEST_TIERED
-                                ? mapOffset(query.partition(), query.offset() + 1) - 1
+                                ? mapLastOffset(query.partition(), query.offset())
                                 : mapOffset(query.partition(), query.offset()),
                         query.timestamp(),
                         query.failure());
@@ -135,6 +135,11 @@ final class GapIndex {
                 .noneMatch(entry -> entry.gap.partition() == partition && entry.gap.endOffset() == endOffset)) {
             addUsedOffset(partition, endOffset - 1);
         }
+    }
+
+    /** Maps an unused offset to the one before the end of its gap, while {@link #mapOffset} maps it to that end. */
+    private long mapLastOffset(int partition, long offset) {
+        return mapOffset(partition, offset + 1) - 1;
     }
 
     private long mapOffset(int partition, long offset) {

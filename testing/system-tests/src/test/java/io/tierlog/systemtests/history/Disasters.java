@@ -1,0 +1,231 @@
+package io.tierlog.systemtests.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.cli.cluster.NodeName.Kind;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import io.tierlog.server.operator.ClusterDescription.TopicEntry;
+import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.systemtests.harness.CommandResult;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestCluster;
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.recorder.HistoryRecorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+
+/** The faults of several disks at once, each with the steps that {@code docs/disasters.md} gives for it. */
+final class Disasters {
+    private record ReportedGap(TopicPartition partition, OffsetRange offsets) {}
+
+    private final TestCluster cluster;
+    private final FaultTarget target;
+    private final HistoryRecorder recorder;
+    private final Set<ReportedGap> reportedGaps = new HashSet<>();
+
+    Disasters(TestCluster cluster, FaultTarget target, HistoryRecorder recorder) {
+        this.cluster = cluster;
+        this.target = target;
+        this.recorder = recorder;
+    }
+
+    /** Starts the brokers with empty directories, and then with their intact disks. Nothing may be lost. */
+    void unmountDisks(NodeName[] brokers) throws Exception {
+        target.waitForRecovery();
+        long startNanos = recorder.getTimeNanos();
+        cluster.killNodes(brokers);
+        Map<NodeName, Path> disks = new HashMap<>();
+        for (NodeName broker : brokers) {
+            Path directory = target.getDataDirectory(broker);
+            disks.put(broker, Files.move(directory, directory.resolveSibling("unmounted-data")));
+        }
+        target.startNodes(brokers);
+        cluster.killNodes(brokers);
+        for (NodeName broker : brokers) {
+            target.replaceDisk(broker, disks.get(broker));
+        }
+        target.startNodes(brokers);
+        target.excludeTimeSince(startNanos);
+        target.waitForRecovery();
+    }
+
+    /** Starts the brokers while their checkpoints cannot be opened, and then again. Nothing may be lost. */
+    void makeCheckpointsInaccessible(NodeName[] brokers) throws Exception {
+        long startNanos = recorder.getTimeNanos();
+        cluster.killNodes(brokers);
+        Map<Path, Path> movedFiles = new HashMap<>();
+        for (NodeName broker : brokers) {
+            try (Stream<Path> paths = Files.walk(target.getDataDirectory(broker))) {
+                for (Path path :
+                        paths.filter(file -> file.endsWith("checkpoint")).toList()) {
+                    movedFiles.put(
+                            path,
+                            Files.move(
+                                    path,
+                                    target.getDataDirectory(broker).resolveSibling("checkpoint-" + movedFiles.size())));
+                    // File modes do not bind root, but a link to itself fails every open with ELOOP.
+                    Files.createSymbolicLink(path, path.getFileName());
+                }
+            }
+        }
+        cluster.launchNodes(brokers);
+        for (NodeName broker : brokers) {
+            Conditions.waitUntil(
+                    broker + " has refused to start",
+                    () -> cluster.getDirectory().getNode(broker).findProcess().isEmpty());
+        }
+        for (Map.Entry<Path, Path> file : movedFiles.entrySet()) {
+            Files.delete(file.getKey());
+            Files.move(file.getValue(), file.getKey());
+        }
+        target.startNodes(brokers);
+        target.excludeTimeSince(startNanos);
+    }
+
+    /** Kills every broker, erases all disks but the first, and recovers the partitions. */
+    void eraseDisks(NodeName[] brokers) throws Exception {
+        target.waitForRecovery();
+        Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
+        long startNanos = recorder.getTimeNanos();
+        cluster.killNodes(brokers);
+        for (int index = 1; index < brokers.length; index++) {
+            cluster.eraseNodes(brokers[index]);
+        }
+        recordSurvivors(partitionIndexes, brokers);
+        target.startNodes(brokers);
+        recoverPartitions(startNanos);
+    }
+
+    /** Returns every broker with a copy of its disk that is some seconds old, and recovers the partitions. */
+    void rollBackDisks(NodeName[] brokers) throws Exception {
+        cluster.killNodes(brokers);
+        Map<NodeName, Path> oldDisks = new HashMap<>();
+        for (NodeName broker : brokers) {
+            oldDisks.put(broker, target.copyDisk(broker, "old-data"));
+        }
+        target.startNodes(brokers);
+        target.waitForRecovery();
+        Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
+        // The loss of the last second may go unnoticed, so each old disk has to lack an earlier record too.
+        recorder.waitForWrites();
+        Thread.sleep(3000);
+        long startNanos = recorder.getTimeNanos();
+        cluster.killNodes(brokers);
+        for (NodeName broker : brokers) {
+            target.replaceDisk(broker, oldDisks.get(broker));
+        }
+        recordSurvivors(partitionIndexes, brokers);
+        target.startNodes(brokers);
+        recoverPartitions(startNanos);
+    }
+
+    /** Runs {@code change} while no snapshot reaches the bucket, and then loses the controllers. Nothing may be lost. */
+    void restoreControllers(RandomFaults.Step change) throws Exception {
+        target.waitForRecovery();
+        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET).withMethod("PUT"));
+        change.runStep();
+        target.waitForRecovery();
+        recorder.waitForWrites();
+        long startNanos = recorder.getTimeNanos();
+        NodeName[] controllers = cluster.listNodes(Kind.CONTROLLER);
+        NodeName[] nodes = Stream.concat(Stream.of(controllers), Stream.of(cluster.listNodes(Kind.BROKER)))
+                .toArray(NodeName[]::new);
+        cluster.killNodes(nodes);
+        cluster.eraseNodes(controllers);
+        cluster.getStoreFaults().setRules();
+        Programs.runTierlog(
+                        "restore",
+                        "--directory",
+                        cluster.getDirectory().getPath().toString())
+                .requireSuccess();
+        recorder.writeEvent(new Event.Restore(recorder.getTimeNanos()));
+        target.startNodes(nodes);
+        target.excludeTimeSince(startNanos);
+        target.waitForRecovery();
+        cluster.runCommand("enable-deletion").requireSuccess();
+    }
+
+    private void recordSurvivors(Map<PartitionId, Integer> partitionIndexes, NodeName[] brokers) throws Exception {
+        SurvivingCopies copies = new SurvivingCopies(partitionIndexes, recorder.getTimeNanos());
+        copies.readBucket(cluster).forEach(recorder::writeEvent);
+        for (NodeName broker : brokers) {
+            if (Files.exists(target.getDataDirectory(broker))) {
+                Path diskCopy = target.copyDisk(broker, "inspected-data");
+                copies.readDisk(diskCopy).forEach(recorder::writeEvent);
+                Utils.delete(diskCopy.toFile());
+            }
+        }
+    }
+
+    /** Repeats {@code partition recover} until every partition accepts writes, and records the gaps that are reported. */
+    private void recoverPartitions(long outageStartNanos) throws Exception {
+        target.excludeTimeSince(outageStartNanos);
+        Conditions.waitUntil("every partition accepts writes", () -> {
+            CommandResult result = cluster.runCommand("partition", "recover", "--all", "--accept-data-loss", "--json");
+            for (JsonNode gap : result.stdout().isBlank() ? List.<JsonNode>of() : result.parseJson()) {
+                recordGap(
+                        new TopicPartition(
+                                gap.get("topic").asText(), gap.get("partition").asInt()),
+                        new OffsetRange(
+                                gap.get("gapStartOffset").asLong(),
+                                gap.get("gapEndOffset").asLong()));
+            }
+            boolean allWritable = true;
+            for (TopicEntry topic : describeTopics()) {
+                for (PartitionEntry partition : topic.partitions()) {
+                    partition
+                            .gaps()
+                            .forEach(gap -> recordGap(new TopicPartition(topic.name(), partition.index()), gap));
+                    allWritable &= partition.leaderId() >= 0 && !partition.readOnly();
+                }
+            }
+            return allWritable;
+        });
+        target.waitForRecovery();
+    }
+
+    private void recordGap(TopicPartition partition, OffsetRange offsets) {
+        if (reportedGaps.add(new ReportedGap(partition, offsets))) {
+            // The index of a partition of the offsets topic is Event.NONE.
+            recorder.writeEvent(new Event.Gap(
+                    recorder.getPartitions().indexOf(partition),
+                    recorder.getTimeNanos(),
+                    offsets.startOffset(),
+                    offsets.endOffset()));
+        }
+    }
+
+    private Map<PartitionId, Integer> fetchPartitionIndexes() throws IOException {
+        Map<PartitionId, Integer> indexes = new HashMap<>();
+        for (TopicEntry topic : describeTopics()) {
+            for (PartitionEntry partition : topic.partitions()) {
+                int index = recorder.getPartitions().indexOf(new TopicPartition(topic.name(), partition.index()));
+                if (index >= 0) {
+                    indexes.put(new PartitionId(topic.topicId(), partition.index()), index);
+                }
+            }
+        }
+        return indexes;
+    }
+
+    private List<TopicEntry> describeTopics() throws IOException {
+        return cluster.getClients()
+                .getOperatorClient()
+                .sendRequest(new OperatorRequest.DescribeCluster())
+                .topics();
+    }
+}

@@ -1,0 +1,93 @@
+package io.tierlog.systemtests.history;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestCluster;
+import io.tierlog.systemtests.history.checker.TimeInterval;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.common.utils.Utils;
+
+/** The steps that the faults share, and the times during which these steps keep every client from succeeding. */
+final class FaultTarget {
+    /** An upper bound for starting nodes on a machine with idle cores. On two busy cores a start takes up to 40 s. */
+    private static final Duration EXPECTED_START_DURATION = Duration.ofSeconds(5);
+
+    private final TestCluster cluster;
+    private final LongSupplier historyClock;
+    private final List<TimeInterval> excludedIntervals = new ArrayList<>();
+
+    FaultTarget(TestCluster cluster, LongSupplier historyClock) {
+        this.cluster = cluster;
+        this.historyClock = historyClock;
+    }
+
+    /** Returns the disjoint intervals that do not count as stalls. */
+    List<TimeInterval> getExcludedIntervals() {
+        return excludedIntervals;
+    }
+
+    /** Excludes the time from {@code startNanos} until now. */
+    void excludeTimeSince(long startNanos) {
+        long endNanos = historyClock.getAsLong();
+        if (endNanos > startNanos) {
+            excludedIntervals.removeIf(interval -> interval.startNanos() >= startNanos);
+            excludedIntervals.add(new TimeInterval(startNanos, endNanos));
+        }
+    }
+
+    /** Excludes the part of the start that exceeds {@link #EXPECTED_START_DURATION}. */
+    void startNodes(NodeName... nodes) throws Exception {
+        long expectedEndNanos = historyClock.getAsLong() + EXPECTED_START_DURATION.toNanos();
+        cluster.startNodes(nodes);
+        excludeTimeSince(expectedEndNanos);
+    }
+
+    /** Waits until every partition has its full ISR and no replica is being moved. */
+    void waitForRecovery() throws Exception {
+        Conditions.waitUntil(
+                "no partition is being reassigned",
+                () -> cluster.getClients()
+                        .getAdmin()
+                        .listPartitionReassignments()
+                        .reassignments()
+                        .get()
+                        .isEmpty());
+        for (String topic : cluster.getClients()
+                .getAdmin()
+                .listTopics(new ListTopicsOptions().listInternal(true))
+                .names()
+                .get()) {
+            cluster.getClients().waitForFullIsr(topic);
+        }
+    }
+
+    Path getDataDirectory(NodeName node) {
+        return cluster.getDirectory().getNode(node).getDataDirectory();
+    }
+
+    /** Copies the data directory of a stopped node to its sibling {@code name}, and returns that. */
+    Path copyDisk(NodeName node, String name) throws IOException {
+        Path dataDirectory = getDataDirectory(node);
+        Path copy = dataDirectory.resolveSibling(name);
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, copy.resolve(dataDirectory.relativize(path)));
+            }
+        }
+        return copy;
+    }
+
+    /** Moves {@code directory} to the place of a stopped node's data directory. */
+    void replaceDisk(NodeName node, Path directory) throws IOException {
+        Utils.delete(getDataDirectory(node).toFile());
+        Files.move(directory, getDataDirectory(node));
+    }
+}

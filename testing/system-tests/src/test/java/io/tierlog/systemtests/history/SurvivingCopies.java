@@ -1,0 +1,117 @@
+package io.tierlog.systemtests.history;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.config.ProcessBudget;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.objectformat.SegmentFooter;
+import io.tierlog.runtime.system.SystemEnvironment;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.SegmentReader;
+import io.tierlog.storage.StorageConfig;
+import io.tierlog.storage.directory.DiskStorage;
+import io.tierlog.systemtests.harness.TestCluster;
+import io.tierlog.systemtests.history.event.Event;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/** Reads what the bucket and the disks hold at one moment, without asking a node, and returns it as history events. */
+final class SurvivingCopies {
+    private final Map<PartitionId, Integer> partitionIndexes;
+    private final long timeNanos;
+
+    /** {@code partitionIndexes} has the recorder's partitions, with their indexes in the history. */
+    SurvivingCopies(Map<PartitionId, Integer> partitionIndexes, long timeNanos) {
+        this.partitionIndexes = partitionIndexes;
+        this.timeNanos = timeNanos;
+    }
+
+    /** Returns one {@link Event.DiskLoss} for each partition. */
+    List<Event> readBucket(TestCluster cluster) throws IOException {
+        Map<PartitionId, Long> endOffsets = new HashMap<>();
+        for (var object : cluster.listObjects("data/")) {
+            ObjectKeys.ParsedKey key = ObjectKeys.parseKey(object.key());
+            if (key != null && key.upload().kind() == OpenUpload.Kind.SEGMENT) {
+                try {
+                    byte[] content = Files.readAllBytes(cluster.getObjectFile(object.key()));
+                    endOffsets.merge(key.partitionId(), decodeEndOffset(object.key(), content), Math::max);
+                } catch (NoSuchFileException _) {
+                    // Retention has deleted the object since the listing.
+                }
+            }
+        }
+        return partitionIndexes.entrySet().stream()
+                .<Event>map(entry ->
+                        new Event.DiskLoss(entry.getValue(), timeNanos, endOffsets.getOrDefault(entry.getKey(), 0L)))
+                .toList();
+    }
+
+    /** Returns one {@link Event.StoredRecords} for each segment. The recovery of the logs changes {@code diskCopy}. */
+    List<Event> readDisk(Path diskCopy) throws Exception {
+        List<Event> events = new ArrayList<>();
+        AtomicReference<Throwable> fatalError = new AtomicReference<>();
+        try (SystemEnvironment system = SystemEnvironment.create(fatalError::set)) {
+            EventLoop loop = system.getEnvironment().threads().createEventLoop("inspection");
+            StorageConfig config = StorageConfig.createDefault(
+                    diskCopy.toAbsolutePath(),
+                    Duration.ofDays(7),
+                    ProcessBudget.divideLimits(1L << 30, 1L << 30, 4096, 1));
+            for (LocalLog log : DiskStorage.open(system.getEnvironment(), config, List.of(loop))
+                    .getLogStore(0)
+                    .getLogs()) {
+                Integer partitionIndex = partitionIndexes.get(log.getPartitionId());
+                for (LocalSegment segment : partitionIndex == null ? List.<LocalSegment>of() : log.getSegments()) {
+                    SegmentReader reader = CompletableFuture.supplyAsync(
+                                    () -> log.openSegment(segment, segment.getEndOffset()), loop)
+                            .thenCompose(Function.identity())
+                            .get();
+                    events.add(new Event.StoredRecords(
+                            partitionIndex,
+                            timeNanos,
+                            segment.getStartOffset(),
+                            readRecordIds(reader, segment.getStartOffset())));
+                }
+            }
+        }
+        if (fatalError.get() != null) {
+            throw new IOException("Cannot read the logs in " + diskCopy, fatalError.get());
+        }
+        return events;
+    }
+
+    private static int[] readRecordIds(SegmentReader reader, long startOffset) throws IOException {
+        IntArrayList recordIds = new IntArrayList();
+        while (startOffset + recordIds.size() < reader.getEndOffset()) {
+            ByteBuf batches = reader.readBatches(startOffset + recordIds.size(), reader.getEndOffset(), 1 << 20);
+            MemoryRecords.readableRecords(batches.nioBuffer())
+                    .records()
+                    .forEach(logRecord -> recordIds.add(logRecord.key().getInt()));
+            batches.release();
+        }
+        return recordIds.toIntArray();
+    }
+
+    private static long decodeEndOffset(String key, byte[] object) throws IOException {
+        int footerBytes = ByteBuffer.wrap(object).getInt(object.length - SegmentFooter.TRAILER_BYTES);
+        return SegmentFooter.decodeFooter(Arrays.copyOfRange(object, object.length - footerBytes, object.length), key)
+                .createEntry(0)
+                .endOffset();
+    }
+}
