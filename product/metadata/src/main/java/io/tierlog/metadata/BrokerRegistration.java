@@ -1,6 +1,7 @@
 package io.tierlog.metadata;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.format.AddedField;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param brokerEpoch increases with every registration
  * @param startId identifies the process, so that a repeated registration changes nothing
  * @param directoryId identifies the data directory; an erased directory gets a new one
+ * @param externalAddress where clients of the external listener reach the broker, or null if it has no such listener
  * @param drained the broker gets no new replica; unlike the other components, this outlasts a restart
  */
 public record BrokerRegistration(
@@ -18,6 +20,7 @@ public record BrokerRegistration(
         UUID startId,
         UUID directoryId,
         Endpoint clientAddress,
+        @AddedField @Nullable Endpoint externalAddress,
         Endpoint replicationAddress,
         @Nullable String rack,
         int shardCount,
@@ -31,6 +34,11 @@ public record BrokerRegistration(
         STOPPING,
         /** Silent or disconnected. It becomes active again with its next heartbeat. */
         FENCED
+    }
+
+    /** Returns the address for a client of the external or of the main listener. Without an external one, both get the main one. */
+    public Endpoint selectClientAddress(boolean external) {
+        return external && externalAddress != null ? externalAddress : clientAddress;
     }
 
     public BrokerRegistration withStatus(Status newStatus) {
@@ -48,6 +56,7 @@ public record BrokerRegistration(
                 startId,
                 directoryId,
                 clientAddress,
+                externalAddress,
                 replicationAddress,
                 rack,
                 shardCount,

@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No test here opens a socket. */
@@ -46,6 +47,14 @@ class SafeDefaultsTest {
             values.putAll(Map.of("allow.unauthenticated", "false", "cluster.secret.file", "secret"));
             NodeSecurity.requireSafeListenAddress(parseConfig(values));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"external.listen.address,192.0.2.1:9093", "replication.advertised.host,192.0.2.1"})
+    void refusesAnotherAddressForTheOtherListenersWithoutAuthentication(String key, String value) {
+        assertThatThrownBy(() -> NodeSecurity.requireSafeListenAddress(parseConfig(Map.of(key, value))))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll(key + "=" + value, "cluster.secret.file");
     }
 
     @Test

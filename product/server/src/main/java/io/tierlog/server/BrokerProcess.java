@@ -51,25 +51,7 @@ public final class BrokerProcess implements AutoCloseable {
         BrokerProcess process = new BrokerProcess();
         try {
             ProcessBudget budget = divideProcessLimits(config);
-            process.startComponents(
-                    new NodeConfig(
-                            config.role(),
-                            config.nodeId(),
-                            config.dataDirectory(),
-                            config.controllers(),
-                            config.listenAddress(),
-                            config.advertisedHost(),
-                            config.replication(),
-                            config.httpPort(),
-                            config.security(),
-                            config.rack(),
-                            config.store(),
-                            config.localCapacityBytes(),
-                            config.scrub(),
-                            budget.shardCount(),
-                            config.producerIdExpiration(),
-                            config.offsetsRetention()),
-                    budget);
+            process.startComponents(config.withShardCount(budget.shardCount()), budget);
             return process;
         } catch (IOException | InterruptedException | RuntimeException e) {
             process.close();
@@ -93,14 +75,16 @@ public final class BrokerProcess implements AutoCloseable {
         resources.push(DirectoryLock.acquire(config.dataDirectory()));
         // Recovery mostly waits for the disk.
         Thread.ofPlatform().name("codec-preloader").daemon().start(CodecPreloader::preloadCodecs);
-        SystemEnvironment system = SystemEnvironment.createForNode(config);
+        SystemEnvironment system =
+                SystemEnvironment.createForNode(config, budget.descriptors().pendingNodeConnections());
         NodeEnvironment environment = system.getEnvironment();
         ObjectStore store = S3ObjectStore.create(config, environment.metrics());
         // The threads stop first, so that nothing calls a closed store.
         resources.push(store);
         resources.push(system);
 
-        HttpServer http = HttpServer.start(environment, config, system.getSecurity());
+        HttpServer http = HttpServer.start(
+                environment, config, system.getSecurity(), budget.descriptors().httpConnections());
         SecurityServices security = SecurityServices.create(environment, system.getSecurity());
         DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
         Broker broker = Broker.start(

@@ -2,6 +2,7 @@ package io.tierlog.server;
 
 import io.tierlog.broker.LogService;
 import io.tierlog.broker.group.OffsetsTopicAccess;
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.server.api.BrokerServices;
@@ -31,12 +32,13 @@ public final class KafkaServer {
                         logService.getEventLoop(),
                         new RequestDispatcher(new ShardServices(broker, logService), coordinator)))
                 .toList();
+        NodeConfig.External external = broker.config().external();
         return KafkaListener.start(
                 broker.environment(),
                 config,
                 broker.security().listener(),
                 broker.config().listenAddress(),
-                null,
+                external == null ? null : external.listenAddress(),
                 createShards.apply(logServices),
                 createShards.apply(connectionLoopServices));
     }

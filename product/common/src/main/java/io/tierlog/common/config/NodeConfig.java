@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the Kafka listener of a broker, or the RPC listener of a controller; the node's other ports bind
  *     to the same host
  * @param advertisedHost the host at which clients and other nodes reach this node
+ * @param external null without a second client listener, and for a controller
  * @param replication unused by a controller
  * @param localCapacityBytes {@link Long#MAX_VALUE} if only the file system limits the local data
  */
@@ -32,6 +34,7 @@ public record NodeConfig(
         SortedMap<Integer, Endpoint> controllers,
         Endpoint listenAddress,
         String advertisedHost,
+        @Nullable External external,
         Replication replication,
         int httpPort,
         SecurityConfig security,
@@ -51,8 +54,15 @@ public record NodeConfig(
         CONTROLLER
     }
 
-    /** The {@code replication.*} settings. */
-    public record Replication(int port, boolean compression) {}
+    /** The {@code external.*} settings: a second client listener, whose clients are told addresses of the same kind. */
+    public record External(Endpoint listenAddress, Endpoint advertisedAddress) {}
+
+    /**
+     * The {@code replication.*} settings.
+     *
+     * @param advertisedHost null if other brokers use the node's {@code advertised.host}
+     */
+    public record Replication(@Nullable String advertisedHost, int port, boolean compression) {}
 
     /**
      * The {@code store.*} settings.
@@ -131,7 +141,9 @@ public record NodeConfig(
                 Settings.ADVERTISED_HOST
                         .findValue(values)
                         .orElse((role == Role.BROKER ? listenAddress : defaultAddress).host()),
+                role == Role.BROKER ? parseExternal(values) : null,
                 new Replication(
+                        Settings.REPLICATION_ADVERTISED_HOST.findValue(values).orElse(null),
                         Settings.REPLICATION_PORT.findValue(values).orElse(port + 50),
                         Settings.REPLICATION_COMPRESSION.findValue(values).orElse(true)),
                 Settings.HTTP_PORT.findValue(values).orElse(port + (role == Role.BROKER ? 100 : 2)),
@@ -168,16 +180,72 @@ public record NodeConfig(
         return new Endpoint(advertisedHost, listenAddress.port());
     }
 
+    /** Returns the address at which other brokers reach {@link #replicationListenAddress}. */
+    public Endpoint replicationAddress() {
+        return new Endpoint(
+                Objects.requireNonNullElse(replication.advertisedHost(), advertisedHost), replication.port());
+    }
+
+    /** Binds to {@code replication.advertised.host}, unless that is not set or the node listens on every interface. */
+    public Endpoint replicationListenAddress() {
+        return replication.advertisedHost() == null || isWildcardHost(listenAddress.host())
+                ? new Endpoint(listenAddress.host(), replication.port())
+                : replicationAddress();
+    }
+
+    /** Returns these settings with the number of shards that the broker really runs. */
+    public NodeConfig withShardCount(int newShardCount) {
+        return new NodeConfig(
+                role,
+                nodeId,
+                dataDirectory,
+                controllers,
+                listenAddress,
+                advertisedHost,
+                external,
+                replication,
+                httpPort,
+                security,
+                rack,
+                store,
+                localCapacityBytes,
+                scrub,
+                newShardCount,
+                producerIdExpiration,
+                offsetsRetention);
+    }
+
+    private static @Nullable External parseExternal(Map<String, String> values) {
+        Optional<Endpoint> listenAddress = Settings.EXTERNAL_LISTEN_ADDRESS.findValue(values);
+        Optional<Endpoint> advertisedAddress = Settings.EXTERNAL_ADVERTISED_ADDRESS.findValue(values);
+        if (listenAddress.isEmpty() && advertisedAddress.isPresent()) {
+            throw new ConfigException("Invalid setting external.advertised.address=%s: it needs external.listen.address"
+                    .formatted(advertisedAddress.get()));
+        }
+        return listenAddress
+                .map(address -> new External(address, advertisedAddress.orElse(address)))
+                .orElse(null);
+    }
+
+    private static boolean isWildcardHost(String host) {
+        return host.equals("0.0.0.0") || host.matches("[0:]*::[0:]*");
+    }
+
     /** Leaves half of the processors to the kernel's network stack, the disk workers and the uploads. */
     private static int computeDefaultShardCount() {
         return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_SHARD_COUNT);
     }
 
     private void validateAddresses() {
-        if (advertisedHost.equals("0.0.0.0") || advertisedHost.matches("[0:]*::[0:]*")) {
+        if (isWildcardHost(advertisedHost)) {
             throw new ConfigException(
                     "Invalid setting advertised.host=%s (with listen.address=%s): set it to a host at which clients reach this node"
                             .formatted(advertisedHost, listenAddress));
+        }
+        if (isWildcardHost(replicationAddress().host())) {
+            throw new ConfigException(
+                    "Invalid setting replication.advertised.host=%s: set it to a host at which other brokers reach this one"
+                            .formatted(replication.advertisedHost()));
         }
         Map<Integer, String> usesByPort = new HashMap<>();
         reservePort(usesByPort, listenAddress.port(), Settings.LISTEN_ADDRESS.key());
@@ -187,6 +255,26 @@ public record NodeConfig(
             reservePort(usesByPort, listenAddress.port() + 1, "Raft port");
         }
         reservePort(usesByPort, httpPort, Settings.HTTP_PORT.key());
+        if (external != null) {
+            validateExternal(external, usesByPort);
+        }
+    }
+
+    private void validateExternal(External listener, Map<Integer, String> usesByPort) {
+        if (isWildcardHost(listener.advertisedAddress().host())) {
+            throw new ConfigException(
+                    "Invalid setting external.advertised.address=%s (with external.listen.address=%s): set it to the host and port at which external clients reach this broker"
+                            .formatted(listener.advertisedAddress(), listener.listenAddress()));
+        }
+        // Two interfaces may use the same port.
+        String host = listener.listenAddress().host();
+        if (host.equals(listenAddress.host()) || isWildcardHost(host) || isWildcardHost(listenAddress.host())) {
+            String otherUse = usesByPort.get(listener.listenAddress().port());
+            if (otherUse != null) {
+                throw new ConfigException("Invalid setting external.listen.address=%s: %s uses the same port"
+                        .formatted(listener.listenAddress(), otherUse));
+            }
+        }
     }
 
     private void reservePort(Map<Integer, String> usesByPort, int port, String use) {

@@ -20,10 +20,11 @@ final class Settings {
     static final Setting<SortedMap<Integer, Endpoint>> CONTROLLERS =
             new Setting<>("controllers", Settings::parseControllers);
     static final Setting<Endpoint> LISTEN_ADDRESS = new Setting<>("listen.address", Endpoint::parse);
-    static final Setting<String> ADVERTISED_HOST = createTextSetting(
-            "advertised.host",
-            "[\\w.-]+|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,7}",
-            "a host name or an IP address, without a port");
+    static final Setting<String> ADVERTISED_HOST = createHostSetting("advertised.host");
+    static final Setting<Endpoint> EXTERNAL_LISTEN_ADDRESS = new Setting<>("external.listen.address", Endpoint::parse);
+    static final Setting<Endpoint> EXTERNAL_ADVERTISED_ADDRESS =
+            new Setting<>("external.advertised.address", Endpoint::parse);
+    static final Setting<String> REPLICATION_ADVERTISED_HOST = createHostSetting("replication.advertised.host");
     static final Setting<Integer> REPLICATION_PORT = createIntegerSetting("replication.port", Endpoint.MAX_PORT);
     static final Setting<Boolean> REPLICATION_COMPRESSION =
             new Setting<>("replication.compression", Settings::parseBoolean);
@@ -70,6 +71,9 @@ final class Settings {
             CONTROLLERS,
             LISTEN_ADDRESS,
             ADVERTISED_HOST,
+            EXTERNAL_LISTEN_ADDRESS,
+            EXTERNAL_ADVERTISED_ADDRESS,
+            REPLICATION_ADVERTISED_HOST,
             REPLICATION_PORT,
             HTTP_PORT,
             CLUSTER_SECRET_FILE,
@@ -98,6 +102,11 @@ final class Settings {
 
     private static Setting<Integer> createIntegerSetting(String key, int maximum) {
         return new Setting<>(key, value -> (int) parsePositiveNumber(value, maximum));
+    }
+
+    private static Setting<String> createHostSetting(String key) {
+        return createTextSetting(
+                key, "[\\w.-]+|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,7}", "a host name or an IP address, without a port");
     }
 
     private static Setting<String> createTextSetting(String key, String pattern, String expectedForm) {

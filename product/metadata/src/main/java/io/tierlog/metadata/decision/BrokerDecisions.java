@@ -55,6 +55,7 @@ final class BrokerDecisions {
                 start.startId(),
                 start.directoryId(),
                 start.clientAddress(),
+                null,
                 start.replicationAddress(),
                 start.rack(),
                 start.shardCount(),

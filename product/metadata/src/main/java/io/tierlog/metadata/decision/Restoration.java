@@ -81,6 +81,7 @@ public final class Restoration {
                 NO_START_ID,
                 broker.directoryId(),
                 broker.clientAddress(),
+                broker.externalAddress(),
                 broker.replicationAddress(),
                 broker.rack(),
                 broker.shardCount(),

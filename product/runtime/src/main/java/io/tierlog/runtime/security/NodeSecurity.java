@@ -1,5 +1,6 @@
 package io.tierlog.runtime.security;
 
+import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
@@ -41,15 +42,27 @@ public record NodeSecurity(
 
     /** Throws {@link ConfigException} if the node would accept unauthenticated connections from other machines by accident. */
     public static void requireSafeListenAddress(NodeConfig config) throws UnknownHostException {
-        if (config.security().secretFile() == null
-                && !config.security().allowUnauthenticated()
-                && !Arrays.stream(
-                                InetAddress.getAllByName(config.listenAddress().host()))
-                        .allMatch(InetAddress::isLoopbackAddress)) {
+        if (config.security().secretFile() != null || config.security().allowUnauthenticated()) {
+            return;
+        }
+        requireLoopback("listen.address=" + config.listenAddress(), config.listenAddress());
+        if (config.role() == NodeConfig.Role.BROKER) {
+            requireLoopback(
+                    "replication.advertised.host=" + config.replication().advertisedHost(),
+                    config.replicationListenAddress());
+        }
+        NodeConfig.External external = config.external();
+        if (external != null) {
+            requireLoopback("external.listen.address=" + external.listenAddress(), external.listenAddress());
+        }
+    }
+
+    private static void requireLoopback(String setting, Endpoint address) throws UnknownHostException {
+        if (!Arrays.stream(InetAddress.getAllByName(address.host())).allMatch(InetAddress::isLoopbackAddress)) {
             throw new ConfigException(
-                    ("Refusing listen.address=%s, which is not loopback, without authentication: set cluster.secret.file, or"
+                    ("Refusing %s, which is not loopback, without authentication: set cluster.secret.file, or"
                                     + " allow.unauthenticated=true to let everyone who reaches this node read and delete all data")
-                            .formatted(config.listenAddress()));
+                            .formatted(setting));
         }
     }
 

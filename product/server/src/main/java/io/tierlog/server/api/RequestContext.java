@@ -1,5 +1,7 @@
 package io.tierlog.server.api;
 
+import io.tierlog.common.Endpoint;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.network.ClientConnection;
 import java.util.Objects;
@@ -14,6 +16,11 @@ public record RequestContext(
     /** Returns what the sender could do when the request arrived. A login request has no permissions. */
     public Permissions getPermissions() {
         return Objects.requireNonNull(grantedPermissions);
+    }
+
+    /** Returns the address of {@code broker} for the listener on which the request arrived. */
+    public Endpoint selectAddress(BrokerRegistration broker) {
+        return broker.selectClientAddress(connection.isExternal());
     }
 
     public short getVersion() {

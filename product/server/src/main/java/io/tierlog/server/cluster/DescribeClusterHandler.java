@@ -47,8 +47,8 @@ public final class DescribeClusterHandler implements ApiHandler<DescribeClusterR
                 response.brokers()
                         .add(new DescribeClusterResponseData.DescribeClusterBroker()
                                 .setBrokerId(broker.brokerId())
-                                .setHost(broker.clientAddress().host())
-                                .setPort(broker.clientAddress().port())
+                                .setHost(context.selectAddress(broker).host())
+                                .setPort(context.selectAddress(broker).port())
                                 .setRack(broker.rack())
                                 .setIsFenced(fenced));
             }

@@ -44,8 +44,8 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
             collector.addOperation(
                     () -> findCoordinator(context.getPermissions(), data.keyType(), key),
                     broker -> result.setNodeId(broker.brokerId())
-                            .setHost(broker.clientAddress().host())
-                            .setPort(broker.clientAddress().port())
+                            .setHost(context.selectAddress(broker).host())
+                            .setPort(context.selectAddress(broker).port())
                             .setErrorMessage(null),
                     (code, message) ->
                             result.setNodeId(-1).setPort(-1).setErrorCode(code).setErrorMessage(message));

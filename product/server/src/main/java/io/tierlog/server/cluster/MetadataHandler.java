@@ -45,10 +45,11 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
         }
         return services.refreshImageUnless(image -> !request.isAllTopics()
                         && request.data().topics().stream().allMatch(topic -> findTopic(image, topic) != null))
-                .thenApply(image -> createResponse(context.getPermissions(), image, request));
+                .thenApply(image -> createResponse(context, image, request));
     }
 
-    private MetadataResponseData createResponse(Permissions permissions, MetadataImage image, MetadataRequest request) {
+    private MetadataResponseData createResponse(RequestContext context, MetadataImage image, MetadataRequest request) {
+        Permissions permissions = context.getPermissions();
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(ImageQueries.formatClusterId(image))
                 .setControllerId(ImageQueries.selectControllerId(image, services.getBrokerId()));
@@ -60,8 +61,8 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
                 response.brokers()
                         .add(new MetadataResponseBroker()
                                 .setNodeId(broker.brokerId())
-                                .setHost(broker.clientAddress().host())
-                                .setPort(broker.clientAddress().port())
+                                .setHost(context.selectAddress(broker).host())
+                                .setPort(context.selectAddress(broker).port())
                                 .setRack(broker.rack()));
             }
         }

@@ -61,7 +61,9 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         }
         FetchSession session = openSession(context, request);
         FetchResponseBuilder builder = new FetchResponseBuilder(
-                context.getVersion(), request.isolationLevel() == IsolationLevel.READ_COMMITTED.id());
+                context.getVersion(),
+                request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
+                context.connection().isExternal());
         applyChanges(session, request, image, context, builder);
         ClientQuotas.Account quota = findQuota(context, image);
         boolean withinLimit = trackedPartitionCount <= MAX_TRACKED_PARTITIONS;

@@ -27,11 +27,13 @@ final class FetchResponseBuilder {
 
     private final short version;
     private final boolean readCommitted;
+    private final boolean external;
     private final FetchResponseData response = new FetchResponseData();
     private final Map<TopicKey, FetchableTopicResponse> topics = new HashMap<>();
     private boolean hasRefusedPartition;
 
-    FetchResponseBuilder(short version, boolean readCommitted) {
+    FetchResponseBuilder(short version, boolean readCommitted, boolean external) {
+        this.external = external;
         this.version = version;
         this.readCommitted = readCommitted;
     }
@@ -70,8 +72,8 @@ final class FetchResponseBuilder {
                 response.nodeEndpoints()
                         .add(new FetchResponseData.NodeEndpoint()
                                 .setNodeId(leader.brokerId())
-                                .setHost(leader.clientAddress().host())
-                                .setPort(leader.clientAddress().port())
+                                .setHost(leader.selectClientAddress(external).host())
+                                .setPort(leader.selectClientAddress(external).port())
                                 .setRack(leader.rack()));
             }
         }

@@ -98,7 +98,8 @@ final class ProduceCodec {
             Header header,
             List<PartitionAppend> appends,
             int throttleTimeMs,
-            MetadataImage image) {
+            MetadataImage image,
+            boolean external) {
         short version = header.version();
         boolean flexible = version >= FIRST_FLEXIBLE_VERSION;
         writer.beginFrame(header.correlationId(), flexible);
@@ -129,7 +130,7 @@ final class ProduceCodec {
         if (hintedLeaders.isEmpty()) {
             writeEmptyTags(writer, flexible);
         } else {
-            writeEndpoints(writer, hintedLeaders.values(), version);
+            writeEndpoints(writer, hintedLeaders.values(), version, external);
         }
         writer.endFrame();
     }
@@ -173,12 +174,13 @@ final class ProduceCodec {
         return error == Errors.KAFKA_STORAGE_ERROR && version < 4 ? Errors.NOT_LEADER_OR_FOLLOWER : error;
     }
 
-    private static void writeEndpoints(ResponseWriter writer, Collection<BrokerRegistration> brokers, short version) {
+    private static void writeEndpoints(
+            ResponseWriter writer, Collection<BrokerRegistration> brokers, short version, boolean external) {
         List<ProduceResponseData.NodeEndpoint> endpoints = brokers.stream()
                 .map(broker -> new ProduceResponseData.NodeEndpoint()
                         .setNodeId(broker.brokerId())
-                        .setHost(broker.clientAddress().host())
-                        .setPort(broker.clientAddress().port())
+                        .setHost(broker.selectClientAddress(external).host())
+                        .setPort(broker.selectClientAddress(external).port())
                         .setRack(broker.rack()))
                 .toList();
         beginOnlyTag(

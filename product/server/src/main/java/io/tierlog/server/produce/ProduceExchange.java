@@ -80,7 +80,12 @@ public final class ProduceExchange extends Exchange {
     protected void writeResponse(ResponseWriter writer) {
         if (header.acks() != ACKS_NONE) {
             ProduceCodec.writeResponse(
-                    writer, header, appends, Math.max(throttleTimeMs, quotaThrottleTimeMs), services.getImage());
+                    writer,
+                    header,
+                    appends,
+                    Math.max(throttleTimeMs, quotaThrottleTimeMs),
+                    services.getImage(),
+                    getConnection().isExternal());
         } else if (appends.stream().anyMatch(append -> append.getFailure() != null)) {
             // Without a response, only the disconnection makes the producer refresh its metadata.
             getConnection().close();
