@@ -3,6 +3,7 @@ package io.tierlog.broker;
 import io.tierlog.broker.admin.LeadershipHandover;
 import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.broker.control.MetadataClientConfig;
+import io.tierlog.broker.fetch.FetchMemory;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
@@ -88,6 +89,7 @@ public final class Broker {
                 environment.disk(),
                 environment.threads().createWorker("retained-copies", 1, Threads.Priority.BACKGROUND),
                 config.dataDirectory());
+        FetchMemory fetchMemory = new FetchMemory(config.fetchBufferBytes(), environment.metrics());
         RangeReader rangeReader = new RangeReader(
                 diskReader, Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes()));
         for (int index = 0; index < config.shardCount(); index++) {
@@ -104,7 +106,7 @@ public final class Broker {
                     retainedCopies,
                     shardTiering::getDiskPressure,
                     config.replicationCompression());
-            shards.add(new Shard(index, config, environment, loop, logStore, shardTiering, replication));
+            shards.add(new Shard(index, config, environment, loop, logStore, shardTiering, replication, fetchMemory));
         }
         shards.forEach(shard ->
                 logServices.add(new RoutingLogService(environment, metadataClient, shard, shard.getLoop(), shards)));

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicationListenAddress where the replication listener binds; {@code replicationAddress} is what peers use
  * @param coldResultBytes the memory of one shard for the results of cold reads that await a fetch, per tier;
  *     stalled remote reads have half as much again
+ * @param fetchBufferBytes the memory of the broker for the records of fetch responses
  */
 public record BrokerConfig(
         int brokerId,
@@ -30,7 +31,8 @@ public record BrokerConfig(
         int shardCount,
         StorageConfig storage,
         TieringConfig tiering,
-        int coldResultBytes) {
+        int coldResultBytes,
+        long fetchBufferBytes) {
 
     /** Returns the production settings for {@code node} within the shares of {@code budget}. */
     public static BrokerConfig fromNodeConfig(NodeConfig node, ProcessBudget budget) {
@@ -55,6 +57,8 @@ public record BrokerConfig(
                         budget.direct().tieringBytes(),
                         new ScrubConfig(
                                 node.scrub().bytesPerSecond(), node.scrub().interval())),
-                (int) Math.min(budget.direct().coldResultBytes() * 2 / 5 / budget.shardCount(), 256 << 20));
+                (int) Math.min(budget.direct().coldResultBytes() * 2 / 5 / budget.shardCount(), 256 << 20),
+                // The listener has the remaining quarter, for the encoded fields of unwritten responses.
+                budget.direct().fetchBytes() * 3 / 4);
     }
 }

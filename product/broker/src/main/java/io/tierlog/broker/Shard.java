@@ -1,5 +1,6 @@
 package io.tierlog.broker;
 
+import io.tierlog.broker.fetch.FetchMemory;
 import io.tierlog.broker.fetch.ShardReads;
 import io.tierlog.broker.partition.PartitionLookup;
 import io.tierlog.broker.partition.ServedPartition;
@@ -50,7 +51,8 @@ final class Shard implements PartitionLookup {
             EventLoop loop,
             LogStore logStore,
             ShardTiering tiering,
-            ShardReplication replication) {
+            ShardReplication replication,
+            FetchMemory fetchMemory) {
         this.index = index;
         this.shardCount = config.shardCount();
         this.brokerId = config.brokerId();
@@ -63,7 +65,7 @@ final class Shard implements PartitionLookup {
                 logStore,
                 environment.metrics(),
                 (partitionId, leaderEpoch) -> getReplica(partitionId).requireWriter(leaderEpoch));
-        this.reads = new ShardReads(this, loop, environment.allocator(), config.coldResultBytes());
+        this.reads = new ShardReads(this, loop, environment.allocator(), fetchMemory, config.coldResultBytes());
     }
 
     int getIndex() {

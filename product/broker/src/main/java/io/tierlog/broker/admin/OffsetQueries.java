@@ -22,12 +22,17 @@ public final class OffsetQueries {
         Leadership leadership = request.getPartition().getLeadership();
         if (leadership != null && leadership.hasMinimumIsr()) {
             request.awaitConfirmation(() -> answerQuery(request, timestamp, true));
-        } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
-            throw createUnprovenException(request.getPartition());
-        } else {
-            // Without an ISR the end of the log is unknown, but the controller can prove what the metadata holds.
-            request.awaitController(new ControllerRequest.ReadBarrier(), () -> answerQuery(request, timestamp, false));
+            return;
         }
+        boolean highWatermarkProven = hasLatestHighWatermark(request.getPartition());
+        if (!highWatermarkProven
+                && (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP
+                        || timestamp == ListOffsetsRequest.MAX_TIMESTAMP)) {
+            throw createUnprovenException(request.getPartition());
+        }
+        // The request fails if the barrier's image has another epoch, so no successor has committed before the call.
+        request.awaitController(
+                new ControllerRequest.ReadBarrier(), () -> answerQuery(request, timestamp, highWatermarkProven));
     }
 
     /** A client discards its position beyond the answer, so a leader that may be replaced gives only a final one. */
@@ -45,6 +50,20 @@ public final class OffsetQueries {
         } else {
             request.awaitController(new ControllerRequest.ReadBarrier(), respond);
         }
+    }
+
+    /**
+     * Returns whether no earlier leader can have committed above this leader's high watermark. The log has every committed
+     * record, so they committed at most up to the start of this epoch.
+     */
+    private static boolean hasLatestHighWatermark(ServedPartition partition) {
+        Leadership leadership = partition.getLeadership();
+        ReadablePartition records = partition.getRecords();
+        return leadership != null
+                && (leadership.isEpochMarkerCommitted()
+                        || partition.getState().fullyUploaded()
+                        || records.getHighWatermark()
+                                >= records.getEpochs().getLast().startOffset());
     }
 
     private static void answerQuery(LeaderRequest<ListedOffset> request, long timestamp, boolean highWatermarkProven) {
@@ -91,7 +110,8 @@ public final class OffsetQueries {
         PartitionState state = partition.getState();
         return new RequestException(
                 Errors.OFFSET_NOT_AVAILABLE,
-                "The end of %s is unknown: isr=%s is smaller than min.insync.replicas=%d"
-                        .formatted(partition, state.isr(), state.minIsrSize()));
+                "The end of %s is unknown: an earlier leader may have committed above highWatermark=%d, and isr=%s is smaller than min.insync.replicas=%d"
+                        .formatted(
+                                partition, partition.getRecords().getHighWatermark(), state.isr(), state.minIsrSize()));
     }
 }

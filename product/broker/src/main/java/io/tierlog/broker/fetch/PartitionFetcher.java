@@ -1,7 +1,6 @@
 package io.tierlog.broker.fetch;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.partition.ClientEpochs;
 import io.tierlog.broker.partition.PartitionLookup;
@@ -15,11 +14,12 @@ import io.tierlog.replication.leader.Leadership;
 import io.tierlog.storage.TailRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a read session: it decides what a fetch returns for it. Owned by the partition's shard. */
-final class PartitionFetcher implements ServedPartition.Watcher {
+final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     /** A consumer's position in one partition. */
     record Position(long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {}
 
@@ -28,7 +28,7 @@ final class PartitionFetcher implements ServedPartition.Watcher {
     private final SessionPartitionSet partitionSet;
     private final PartitionLookup partitions;
     private final EventLoop loop;
-    private final ByteBufAllocator allocator;
+    private final ResponseBuffers buffers;
     private final PendingColdReads coldReads;
     private final PartitionId partitionId;
     private Position position;
@@ -47,14 +47,14 @@ final class PartitionFetcher implements ServedPartition.Watcher {
             SessionPartitionSet partitionSet,
             PartitionLookup partitions,
             EventLoop loop,
-            ByteBufAllocator allocator,
+            ResponseBuffers buffers,
             PendingColdReads coldReads,
             PartitionId partitionId,
             Position position) {
         this.partitionSet = partitionSet;
         this.partitions = partitions;
         this.loop = loop;
-        this.allocator = allocator;
+        this.buffers = buffers;
         this.coldReads = coldReads;
         this.partitionId = partitionId;
         this.position = position;
@@ -66,7 +66,6 @@ final class PartitionFetcher implements ServedPartition.Watcher {
         markChanged();
     }
 
-    /** Queues this partition for the session's next round. */
     @Override
     public void markChanged() {
         if (!closed) {
@@ -91,7 +90,8 @@ final class PartitionFetcher implements ServedPartition.Watcher {
         return closed;
     }
 
-    boolean isReadingAt(long offset) {
+    @Override
+    public boolean isReadingAt(long offset) {
         return !closed && partition != null && partition.getRemoteLog().skipGaps(position.fetchOffset()) == offset;
     }
 
@@ -175,35 +175,66 @@ final class PartitionFetcher implements ServedPartition.Watcher {
     }
 
     private void readRecords(ServedPartition current, long offset, ShardFetchResult result) {
-
         int maxBytes = Math.min(position.maxBytes(), result.getRemainingBytes());
-        TailRange range = current.getRecords().findTailRange(offset, maxBytes);
-        ByteBuf records = Unpooled.EMPTY_BUFFER;
-        if (range == null) {
-            // An equal share of the response lets every cold partition of a wide fetch advance.
-            int shareBytes = Math.max(
-                    result.getMaxBytes() / partitionSet.getRoundPartitionCount(),
-                    Math.min(MIN_COLD_READ_BYTES, result.getMaxBytes()));
-            int readBytes = Math.max(Math.min(position.maxBytes(), shareBytes), 1);
-            PendingColdReads.Read read = coldReads.getRead(partitionSet.getClientKey(), current, offset, readBytes);
-            result.markBacklogged();
-            int sizeBytes = read.getSizeBytes(maxBytes);
-            if (sizeBytes == 0) {
-                read.addFetcher(this);
-                result.markAwaitingColdRead();
-            } else if (result.reserveRecords(sizeBytes, position.maxBytes()) && result.takesRecords()) {
-                records = read.takeBatches(sizeBytes, readBytes);
-            }
-        } else if (result.reserveRecords(range.getSizeBytes(), position.maxBytes())) {
-            if (range.getEndOffset() < current.getRecords().getHighWatermark()) {
-                result.markBacklogged();
-            }
-            if (result.takesRecords()) {
-                records = allocator.ioBuffer(range.getSizeBytes());
-                range.copyTo(records);
-            }
-        }
+        int tailBytes = buffers.limitReadBytes(current, offset, maxBytes, result.getRecordBytes());
+        TailRange range = current.getRecords().findTailRange(offset, tailBytes);
+        ByteBuf records = range == null
+                ? readColdRecords(current, offset, maxBytes, result)
+                : readTailRecords(current, offset, range, result);
         addRecords(result, current, records);
+    }
+
+    private ByteBuf readTailRecords(ServedPartition current, long offset, TailRange range, ShardFetchResult result) {
+        if (range.getEndOffset() < current.getRecords().getHighWatermark()) {
+            result.markBacklogged();
+        }
+        return collectRecords(
+                result,
+                range.getSizeBytes(),
+                () -> buffers.copyRange(current, offset, range, result.getRecordBytes(), this));
+    }
+
+    private ByteBuf readColdRecords(ServedPartition current, long offset, int maxBytes, ShardFetchResult result) {
+        // An equal share of the response lets every cold partition of a wide fetch advance.
+        int shareBytes = Math.max(
+                result.getMaxBytes() / partitionSet.getRoundPartitionCount(),
+                Math.min(MIN_COLD_READ_BYTES, result.getMaxBytes()));
+        int readBytes = Math.max(Math.min(position.maxBytes(), shareBytes), 1);
+        PendingColdReads.Read read = coldReads.getRead(partitionSet.getClientKey(), current, offset, readBytes);
+        result.markBacklogged();
+        int sizeBytes = read.getSizeBytes(maxBytes);
+        if (sizeBytes == 0) {
+            read.addFetcher(this);
+            result.markAwaitingRecords();
+            return Unpooled.EMPTY_BUFFER;
+        }
+        // The whole result stays allocated, even if the response has only its first batches.
+        return collectRecords(
+                result,
+                sizeBytes,
+                () -> buffers.takeBatches(
+                        current,
+                        offset,
+                        read.getSizeBytes(Integer.MAX_VALUE),
+                        result.getRecordBytes(),
+                        this,
+                        () -> read.takeBatches(sizeBytes, readBytes)));
+    }
+
+    /** Counts {@code sizeBytes} if the round accepts them, and returns them unless it only measures or has no memory. */
+    private ByteBuf collectRecords(ShardFetchResult result, int sizeBytes, Supplier<@Nullable ByteBuf> source) {
+        if (!result.acceptsRecords(sizeBytes, position.maxBytes())) {
+            result.markBacklogged();
+            return Unpooled.EMPTY_BUFFER;
+        }
+        ByteBuf records = result.takesRecords() ? source.get() : Unpooled.EMPTY_BUFFER;
+        if (records == null) {
+            result.markBacklogged();
+            result.markAwaitingRecords();
+            return Unpooled.EMPTY_BUFFER;
+        }
+        result.countRecords(sizeBytes);
+        return records;
     }
 
     /** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */

@@ -1,6 +1,5 @@
 package io.tierlog.broker.fetch;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.broker.partition.PartitionLookup;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -18,7 +17,7 @@ final class SessionPartitionSet {
 
     private final PartitionLookup partitions;
     private final EventLoop loop;
-    private final ByteBufAllocator allocator;
+    private final ResponseBuffers buffers;
     private final PendingColdReads coldReads;
     private final String clientKey;
     private final Runnable changeListener;
@@ -32,13 +31,13 @@ final class SessionPartitionSet {
     SessionPartitionSet(
             PartitionLookup partitions,
             EventLoop loop,
-            ByteBufAllocator allocator,
+            ResponseBuffers buffers,
             PendingColdReads coldReads,
             String clientKey,
             Runnable changeListener) {
         this.partitions = partitions;
         this.loop = loop;
-        this.allocator = allocator;
+        this.buffers = buffers;
         this.coldReads = coldReads;
         this.clientKey = clientKey;
         this.changeListener = changeListener;
@@ -94,7 +93,7 @@ final class SessionPartitionSet {
         if (position != null) {
             fetchers.computeIfAbsent(
                             update.partitionId(),
-                            id -> new PartitionFetcher(this, partitions, loop, allocator, coldReads, id, position))
+                            id -> new PartitionFetcher(this, partitions, loop, buffers, coldReads, id, position))
                     .setPosition(position);
             return;
         }

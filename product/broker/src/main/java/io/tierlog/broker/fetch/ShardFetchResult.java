@@ -15,7 +15,7 @@ final class ShardFetchResult {
     private long recordBytes;
     private boolean immediateResponseRequired;
     private boolean backlogged;
-    private boolean awaitingColdRead;
+    private boolean awaitingRecords;
     private boolean awaitingConfirmation;
 
     /** Creates a round that reads up to {@code maxBytes}, or without {@code takesRecords} only measures them. */
@@ -41,14 +41,13 @@ final class ShardFetchResult {
         return (int) Math.max(maxBytes - recordBytes, 0);
     }
 
-    /** Counts {@code sizeBytes} of records if they fit into the limits, which the first records always do. */
-    boolean reserveRecords(int sizeBytes, int partitionMaxBytes) {
-        if (recordBytes > 0 && sizeBytes > Math.min(partitionMaxBytes, getRemainingBytes())) {
-            backlogged = true;
-            return false;
-        }
+    /** Returns whether {@code sizeBytes} of records fit into the limits, which the first records always do. */
+    boolean acceptsRecords(int sizeBytes, int partitionMaxBytes) {
+        return recordBytes == 0 || sizeBytes <= Math.min(partitionMaxBytes, getRemainingBytes());
+    }
+
+    void countRecords(int sizeBytes) {
         recordBytes += sizeBytes;
-        return true;
     }
 
     long getRecordBytes() {
@@ -81,12 +80,13 @@ final class ShardFetchResult {
         return backlogged;
     }
 
-    void markAwaitingColdRead() {
-        awaitingColdRead = true;
+    /** Notes that existing records wait for a cold read or for memory. */
+    void markAwaitingRecords() {
+        awaitingRecords = true;
     }
 
-    boolean isAwaitingColdRead() {
-        return awaitingColdRead;
+    boolean isAwaitingRecords() {
+        return awaitingRecords;
     }
 
     void markAwaitingConfirmation() {

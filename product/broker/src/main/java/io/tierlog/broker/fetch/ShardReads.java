@@ -8,23 +8,29 @@ import io.tierlog.common.io.EventLoop;
 public final class ShardReads {
     private final PartitionLookup partitions;
     private final EventLoop loop;
-    private final ByteBufAllocator allocator;
+    private final ResponseBuffers buffers;
     private final PendingColdReads coldReads;
 
     /** {@code coldResultBytes} is the memory, per tier, for the results of cold reads that await a fetch. */
-    public ShardReads(PartitionLookup partitions, EventLoop loop, ByteBufAllocator allocator, int coldResultBytes) {
+    public ShardReads(
+            PartitionLookup partitions,
+            EventLoop loop,
+            ByteBufAllocator allocator,
+            FetchMemory memory,
+            int coldResultBytes) {
         this.partitions = partitions;
         this.loop = loop;
-        this.allocator = allocator;
+        this.buffers = new ResponseBuffers(memory, loop, allocator);
         this.coldReads = new PendingColdReads(loop, coldResultBytes);
     }
 
     public void onTick() {
         coldReads.onTick();
+        buffers.onTick();
     }
 
     /** Callable from any thread; the result is used only on this shard. */
     SessionPartitionSet createPartitionSet(String clientKey, Runnable changeListener) {
-        return new SessionPartitionSet(partitions, loop, allocator, coldReads, clientKey, changeListener);
+        return new SessionPartitionSet(partitions, loop, buffers, coldReads, clientKey, changeListener);
     }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardedReadSession implements ReadSession {
     /** Bounds the memory of one response, whatever the client requests. */
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
-    /** How long a fetch may outlast its {@code maxWaitMs} for a cold read or a confirmation. */
+    /** How long a fetch may outlast its {@code maxWaitMs} for a cold read, memory or a confirmation. */
     private static final Duration GRACE_PERIOD = Duration.ofMillis(1_500);
 
     private final Clock clock;
@@ -166,13 +166,13 @@ public final class ShardedReadSession implements ReadSession {
         long recordBytes = 0;
         boolean immediateResponseRequired = false;
         boolean backlogged = false;
-        boolean awaitingColdRead = false;
+        boolean awaitingRecords = false;
         boolean awaitingConfirmation = false;
         for (ShardFetchResult result : results) {
             recordBytes += result.getRecordBytes();
             immediateResponseRequired |= result.isImmediateResponseRequired();
             backlogged |= result.isBacklogged();
-            awaitingColdRead |= result.isAwaitingColdRead();
+            awaitingRecords |= result.isAwaitingRecords();
             awaitingConfirmation |= result.isAwaitingConfirmation();
         }
         if (backlogged) {
@@ -181,7 +181,7 @@ public final class ShardedReadSession implements ReadSession {
         boolean satisfied = immediateResponseRequired
                 || (recordBytes > 0 && (backlogged || recordBytes >= current.options.minBytes()));
         boolean extended = !current.graceExpired
-                && (awaitingConfirmation || (awaitingColdRead && recordBytes == 0 && !immediateResponseRequired));
+                && (awaitingConfirmation || (awaitingRecords && recordBytes == 0 && !immediateResponseRequired));
         if (extended || !(satisfied || current.expired)) {
             releaseRecords();
             current.startTimer();

@@ -1,7 +1,7 @@
 package io.tierlog.metadata.access;
 
 import io.tierlog.common.RequestException;
-import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.common.TopicNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class Permissions {
             return cached;
         }
         int operations = computeOperations(ResourceType.TOPIC, topicName);
-        if (operationsByTopic.size() < MAX_CACHED_TOPICS && topicName.length() <= MetadataLimits.MAX_NAME_LENGTH) {
+        if (operationsByTopic.size() < MAX_CACHED_TOPICS && TopicNames.isValidName(topicName)) {
             operationsByTopic.put(topicName, operations);
         }
         return operations;

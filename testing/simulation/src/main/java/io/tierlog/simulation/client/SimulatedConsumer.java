@@ -1,5 +1,7 @@
 package io.tierlog.simulation.client;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
@@ -159,7 +161,9 @@ public final class SimulatedConsumer {
                         if (!usesSession) {
                             readSession.close();
                         }
-                        reads.complete(result);
+                        reads.complete(result.stream()
+                                .map(SimulatedConsumer::transferRead)
+                                .toList());
                     });
                     return reads;
                 },
@@ -175,6 +179,20 @@ public final class SimulatedConsumer {
                 closeSession(current);
             }
         }));
+    }
+
+    /** Releases the broker's buffer as a socket does, since the response may never reach the client. */
+    private static ReadSession.PartitionRead transferRead(ReadSession.PartitionRead read) {
+        ByteBuf records = Unpooled.copiedBuffer(read.records());
+        read.records().release();
+        return new ReadSession.PartitionRead(
+                read.partitionId(),
+                read.error(),
+                read.highWatermark(),
+                read.logStartOffset(),
+                records,
+                read.divergingPosition(),
+                read.preferredReplicaId());
     }
 
     private void closeSession(Session current) {

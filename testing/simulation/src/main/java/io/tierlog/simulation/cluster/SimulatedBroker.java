@@ -95,6 +95,7 @@ public final class SimulatedBroker {
                 StorageConfig.createTiny(DATA_DIRECTORY, shardCount, producerExpiration),
                 TieringConfig.createTiny(
                         DATA_DIRECTORY, capacityBytes, new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
+                32 << 10,
                 32 << 10);
         try {
             Broker started = Broker.start(

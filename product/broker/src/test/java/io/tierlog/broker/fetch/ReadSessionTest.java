@@ -1,0 +1,178 @@
+package io.tierlog.broker.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.broker.partition.FakePartition;
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReadSessionTest extends FetchFixture {
+    @Test
+    void returnsRecordsOnlyOnceTheyAreCommitted() {
+        partition.appendBatch(10);
+        var response = startFetch(openSession(0));
+        assertThat(response).isNotDone();
+
+        partition.commitBatches();
+        partition.appendBatch(10);
+        runShards();
+
+        assertThat(getRead(response).records()).isEqualTo(partition.copyBatches(0, 1));
+        assertThat(getRead(response).highWatermark()).isEqualTo(1);
+    }
+
+    @Test
+    void waitsForMinBytesAcrossShardsWithoutCopying() {
+        int sizeBytes = partition.appendBatch(100);
+        partition.commitBatches();
+        var response = startFetch(
+                openSession(0, partitions),
+                new ReadSession.FetchOptions(2 * sizeBytes, 1 << 20, MAX_WAIT_MS, false, ""));
+        assertThat(response).isNotDone();
+        assertThat(partition.copyCount).isZero();
+
+        partitions.get(1).appendBatch(100);
+        partitions.get(1).commitBatches();
+        runShards();
+
+        assertThat(response.resultNow())
+                .filteredOn(read -> read.records().isReadable())
+                .hasSize(2);
+    }
+
+    @Test
+    void omitsUnchangedPartitionsFromLaterResponses() {
+        ReadSession session = openSession(0, partitions);
+        assertThat(simulation.await(startFetch(session))).hasSize(partitions.size());
+
+        partition.appendBatch(10);
+        partition.commitBatches();
+
+        assertThat(getRead(startFetch(session)).partitionId()).isEqualTo(partition.served.getPartitionId());
+    }
+
+    @Test
+    void exceedsMaxBytesOnlyWithOneBatchAndServesEachPartitionInTurn() {
+        for (FakePartition each : partitions) {
+            each.appendBatch(1000);
+            each.commitBatches();
+        }
+        ReadSession session = openSession(0, partitions);
+        Set<PartitionId> servedIds = new HashSet<>();
+        for (int count = 0; count < partitions.size(); count++) {
+            var reads =
+                    startFetch(session, new ReadSession.FetchOptions(1, 100, MAX_WAIT_MS, false, ""))
+                            .resultNow()
+                            .stream()
+                            .filter(read -> read.records().isReadable())
+                            .toList();
+            assertThat(reads).hasSize(1);
+            servedIds.add(reads.getFirst().partitionId());
+            session.updatePartition(reads.getFirst().partitionId(), 1, -1, -1, 1 << 20);
+        }
+        assertThat(servedIds).hasSize(partitions.size());
+    }
+
+    @Test
+    void reportsAnOffsetAboveTheLogAsOutOfRangeOnlyAfterAConfirmation() {
+        var response = startFetch(openSession(7));
+        assertThat(response).isNotDone();
+
+        partition.confirmations.getFirst().complete(null);
+        runShards();
+
+        assertThat(getRead(response).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void givesARetriableErrorForAnOffsetAboveTheLogWithoutAConfirmation() {
+        var response = startFetch(openSession(7));
+        simulation.await(response);
+
+        assertThat(getRead(response).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void withholdsRecordsUntilTheEpochMarkerIsCommitted() {
+        partition.appendBatch(10);
+        partition.commitBatches();
+        partition.epochMarkerCommitted = false;
+        var response = startFetch(openSession(0));
+        assertThat(response).isNotDone();
+
+        partition.epochMarkerCommitted = true;
+        partition.commitBatches();
+        runShards();
+
+        assertThat(getRead(response).records()).isEqualTo(partition.copyBatches(0, 1));
+    }
+
+    @Test
+    void reportsWhereTheConsumersEpochEnds() {
+        partition.appendBatch(10);
+        partition.appendBatch(10);
+        partition.commitBatches();
+        partition.epochs.set(0, new EpochStart(FakePartition.LEADER_EPOCH, 1));
+        partition.epochs.addFirst(new EpochStart(3, 0));
+        ReadSession session = openSession(0);
+        session.updatePartition(partition.served.getPartitionId(), 2, -1, 3, 1 << 20);
+
+        assertThat(getRead(startFetch(session)).divergingPosition()).isEqualTo(new LogPosition(3, 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, FENCED_LEADER_EPOCH", "6, UNKNOWN_LEADER_EPOCH"})
+    void refusesAnotherLeaderEpoch(int leaderEpoch, Errors expectedError) {
+        ReadSession session = openSession(0);
+        session.updatePartition(partition.served.getPartitionId(), 0, leaderEpoch, -1, 1 << 20);
+
+        assertThat(getRead(startFetch(session)).error()).isEqualTo(expectedError);
+    }
+
+    @Test
+    void endsAWaitingFetchWhenTheLeaderChanges() {
+        var response = startFetch(openSession(0));
+
+        partition.electLeader(2, FakePartition.LEADER_EPOCH + 1, false);
+        runShards();
+
+        assertThat(getRead(response).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, rack-1, NONE", "true, '', NOT_LEADER_OR_FOLLOWER", "false, rack-1, NOT_LEADER_OR_FOLLOWER"})
+    void servesFromAFollowerOnlyWhileItFollowsAndTheClientHasARack(
+            boolean following, String rack, Errors expectedError) {
+        partition.appendBatch(10);
+        partition.commitBatches();
+        partition.electLeader(2, FakePartition.LEADER_EPOCH + 1, false);
+        partition.following = following;
+
+        var response = startFetch(openSession(0), new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, true, rack));
+
+        assertThat(getRead(response).error()).isEqualTo(expectedError);
+    }
+
+    @Test
+    void givesTheResultOfAColdReadToTheClientsNextFetch() {
+        partition.appendBatch(10);
+        partition.commitBatches();
+        partition.tailStartOffset = 1;
+        ReadSession session = openSession(0);
+        var firstResponse = startFetch(session, new ReadSession.FetchOptions(1, 1 << 20, 0, false, ""));
+        simulation.await(firstResponse);
+        assertThat(getRead(firstResponse).records().isReadable()).isFalse();
+
+        partition.coldReads.getFirst().complete(partition.copyBatches(0, 1));
+
+        assertThat(getRead(startFetch(session)).records()).isEqualTo(partition.copyBatches(0, 1));
+        assertThat(partition.coldReads).hasSize(1);
+    }
+}
