@@ -8,7 +8,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          description: "Check its process and its log, and start it again. An empty data directory is allowed."
+          description: "Check its process and its log, and start it again with its disk. Erase that only if 'tierlog status' allows it."
       - alert: TierlogNodeNotReady
         expr: tierlog_ready == 0
         for: 15m

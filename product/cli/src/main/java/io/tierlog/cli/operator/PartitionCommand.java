@@ -14,12 +14,14 @@ import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,10 +36,10 @@ public final class PartitionCommand {
     @Command(
             name = "recover",
             description =
-                    "Resume writes to a read-only partition that has lost every copy of its records that were not yet uploaded."
-                            + " New records get offsets above a gap, so no offset is reused. A disk that returns later can no longer restore the lost records.")
+                    "Resume writes to a read-only partition. It shows what the bucket and each running broker hold, and keeps the longest log."
+                            + " New records get offsets above a gap after that log, so no offset is reused. A disk that returns later keeps its records, but they are not served at their offsets.")
     static final class Recover extends ClientCommand {
-        private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(60);
+        private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
         @Option(names = "--topic", order = 0, paramLabel = "NAME", description = "The topic.")
         @Nullable
@@ -56,8 +58,8 @@ public final class PartitionCommand {
         @Option(
                 names = "--accept-data-loss",
                 order = 3,
-                required = true,
-                description = "Confirm that the records above the uploaded ones are given up.")
+                description =
+                        "Confirm that the offsets after the longest log are skipped. Without it, the command only shows the copies.")
         boolean acceptDataLoss;
 
         private record Result(String topic, int partition, long gapStartOffset, long gapEndOffset) {
@@ -69,12 +71,13 @@ public final class PartitionCommand {
 
         @Override
         protected void runCommand() throws IOException, InterruptedException {
-            checkUsage(acceptDataLoss, "Recovery requires --accept-data-loss");
+
             if (allPartitions && partitionIndex == null) {
                 recoverAllPartitions(createOperatorClient());
             } else if (!allPartitions && topic != null && partitionIndex != null) {
                 OperatorClient client = createOperatorClient();
                 TopicPartition partition = new TopicPartition(topic, partitionIndex);
+                showCopies(client, List.of(partition));
                 Result result = recoverPartition(client, partition);
                 waitForWritableLeaders(client, List.of(partition));
                 printResult(result, result.formatText());
@@ -87,7 +90,9 @@ public final class PartitionCommand {
         private void recoverAllPartitions(OperatorClient client) throws IOException, InterruptedException {
             List<Result> results = new ArrayList<>();
             List<TopicPartition> recoveredPartitions = new ArrayList<>();
-            List<TopicPartition> readOnlyPartitions = findPartitions(client, PartitionEntry::readOnly);
+            List<TopicPartition> readOnlyPartitions =
+                    List.copyOf(findPartitions(client, PartitionEntry::readOnly).keySet());
+            showCopies(client, readOnlyPartitions);
             for (TopicPartition partition : readOnlyPartitions) {
                 try {
                     results.add(recoverPartition(client, partition));
@@ -108,42 +113,73 @@ public final class PartitionCommand {
             }
         }
 
+        /** Prints the copies, and ends the command unless the recovery is confirmed. */
+        private void showCopies(OperatorClient client, List<TopicPartition> partitions)
+                throws IOException, InterruptedException {
+            for (TopicPartition partition : partitions) {
+                try {
+                    printMessage(CopiesReport.fetchReport(client, partition).formatText());
+                } catch (RequestException refusal) {
+                    if (refusal.getError() != Errors.ELECTION_NOT_NEEDED) {
+                        throw refusal;
+                    }
+                    printMessage(partition + " has a writable leader");
+                }
+            }
+            checkUsage(acceptDataLoss, "Nothing was changed. Recovery requires --accept-data-loss");
+        }
+
         private static Result recoverPartition(OperatorClient client, TopicPartition partition) throws IOException {
             OffsetRange gap =
                     client.sendRequest(new OperatorRequest.RecoverPartition(partition.topic(), partition.partition()));
             return new Result(partition.topic(), partition.partition(), gap.startOffset(), gap.endOffset());
         }
 
+        /** Waits for as long as the upload of the kept logs makes progress. */
         private void waitForWritableLeaders(OperatorClient client, List<TopicPartition> partitions)
                 throws IOException, InterruptedException {
-            Set<TopicPartition> pendingPartitions = new LinkedHashSet<>(partitions);
-            if (!Polling.waitUntil(ELECTION_TIMEOUT, () -> {
-                findPartitions(
-                                client,
-                                partition -> partition.leaderId() != PartitionState.NO_LEADER && !partition.readOnly())
-                        .forEach(pendingPartitions::remove);
-                return pendingPartitions.isEmpty();
-            })) {
-                throw new CommandException(
-                        "The gaps are recorded, but %s have no leader after %d s. Each resumes by itself once its gap is in the object store and a replica is running; see 'tierlog status'"
-                                .formatted(pendingPartitions, ELECTION_TIMEOUT.toSeconds()));
+            Map<TopicPartition, Long> pendingOffsets = fetchPendingOffsets(client, partitions);
+            while (!pendingOffsets.isEmpty()) {
+                Map<TopicPartition, Long> previousOffsets = pendingOffsets;
+                if (!Polling.waitUntil(
+                        PROGRESS_TIMEOUT,
+                        () -> !fetchPendingOffsets(client, partitions).equals(previousOffsets))) {
+                    throw new CommandException(
+                            "The recovery of %s has made no progress for %d s. It continues by itself when the object store and the broker with the kept log are available; see 'tierlog status'. If that broker is lost, run this command again"
+                                    .formatted(pendingOffsets.keySet(), PROGRESS_TIMEOUT.toSeconds()));
+                }
+                pendingOffsets = fetchPendingOffsets(client, partitions);
             }
         }
 
-        /** Returns the matching partitions of {@link #topic}, or of all topics if it is null. */
-        private List<TopicPartition> findPartitions(OperatorClient client, Predicate<PartitionEntry> condition)
+        /** Returns the remote end offsets of those {@code partitions} that have no writable leader. */
+        private Map<TopicPartition, Long> fetchPendingOffsets(OperatorClient client, List<TopicPartition> partitions)
                 throws IOException {
+            Map<TopicPartition, PartitionEntry> entries = findPartitions(
+                    client, partition -> partition.leaderId() == PartitionState.NO_LEADER || partition.readOnly());
+            return partitions.stream()
+                    .filter(entries::containsKey)
+                    .collect(Collectors.toMap(
+                            partition -> partition,
+                            partition -> Objects.requireNonNull(entries.get(partition))
+                                    .remoteEndOffset()));
+        }
+
+        /** Returns the matching partitions of {@link #topic}, or of all topics if it is null. */
+        private Map<TopicPartition, PartitionEntry> findPartitions(
+                OperatorClient client, Predicate<PartitionEntry> condition) throws IOException {
             List<TopicEntry> topics = client.sendRequest(new OperatorRequest.DescribeCluster()).topics().stream()
                     .filter(entry -> topic == null || entry.name().equals(topic))
                     .toList();
             if (topic != null && topics.isEmpty()) {
                 throw new CommandException("The topic " + topic + " does not exist");
             }
-            return topics.stream()
-                    .flatMap(entry -> entry.partitions().stream()
-                            .filter(condition)
-                            .map(partition -> new TopicPartition(entry.name(), partition.index())))
-                    .toList();
+            Map<TopicPartition, PartitionEntry> partitions = new LinkedHashMap<>();
+            topics.forEach(entry -> entry.partitions().stream()
+                    .filter(condition)
+                    .forEach(partition ->
+                            partitions.put(new TopicPartition(entry.name(), partition.index()), partition)));
+            return partitions;
         }
     }
 }

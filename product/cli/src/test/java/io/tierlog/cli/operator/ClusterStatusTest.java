@@ -50,7 +50,7 @@ class ClusterStatusTest {
                 .satisfiesExactly(
                         text -> assertThat(text).contains("controllers"),
                         text -> assertThat(text).endsWith("without a leader: events-0"),
-                        text -> assertThat(text).endsWith("tail is lost: events-1"),
+                        text -> assertThat(text).endsWith("the whole tail: events-1"),
                         text -> assertThat(text).endsWith("writes are refused: events-2"),
                         text -> assertThat(text).endsWith("under-replicated: events-3"),
                         text -> assertThat(text).endsWith("127.0.0.1:9242 has halted: its log is old"),

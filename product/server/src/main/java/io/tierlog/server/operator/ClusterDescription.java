@@ -37,7 +37,7 @@ public record ClusterDescription(
      * One partition.
      *
      * @param leaderId -1 if there is no leader
-     * @param readOnly every copy of the tail is lost, and the leader serves only the remote history
+     * @param readOnly no log is proven to hold the whole tail, and the leader serves only the remote history
      * @param remoteEndOffset the exclusive end of the uploaded records
      * @param remoteSizeBytes the size of the retained remote segments, as produced
      * @param gaps the offsets that recovery has skipped

@@ -1,6 +1,5 @@
 package io.tierlog.server.operator;
 
-import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
@@ -24,9 +23,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the requests of the operator API on one shard. */
 public final class OperatorHandler {
@@ -89,7 +90,10 @@ public final class OperatorHandler {
             case OperatorRequest.UnregisterBroker(int brokerId) ->
                 services.callConfirmedController(new ControllerRequest.UnregisterBroker(brokerId))
                         .thenApply(_ -> true);
-            case OperatorRequest.RecoverPartition recover -> recoverPartition(recover);
+            case OperatorRequest.DescribeCopies(String topic, int partitionIndex) ->
+                callForPartition(topic, partitionIndex, ControllerRequest.DescribeCopies::new);
+            case OperatorRequest.RecoverPartition(String topic, int partitionIndex) ->
+                callForPartition(topic, partitionIndex, ControllerRequest.RecoverPartition::new);
         };
     }
 
@@ -148,12 +152,13 @@ public final class OperatorHandler {
         return collector.completeWith(new FlushResult(flushedPartitions, failures));
     }
 
-    private CompletableFuture<OffsetRange> recoverPartition(OperatorRequest.RecoverPartition request) {
-        if (request.topic() == null) {
-            throw new RequestException(Errors.INVALID_REQUEST, "RecoverPartition requires the field 'topic'");
+    private <R> CompletableFuture<R> callForPartition(
+            @Nullable String topic, int partitionIndex, Function<PartitionId, ControllerRequest<R>> createRequest) {
+        if (topic == null) {
+            throw new RequestException(Errors.INVALID_REQUEST, "The request requires the field 'topic'");
         }
         return services.confirmImage()
-                .thenCompose(image -> services.callController(new ControllerRequest.RecoverPartition(
-                        ImageQueries.requirePartition(image, request.topic(), request.partitionIndex()))));
+                .thenCompose(image -> services.callController(
+                        createRequest.apply(ImageQueries.requirePartition(image, topic, partitionIndex))));
     }
 }

@@ -2,6 +2,7 @@ package io.tierlog.server.operator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
@@ -68,6 +69,9 @@ public sealed interface OperatorRequest<R> {
     /** Allows object deletion, which is off after a restore. Any broker answers it with true. */
     record EnableDeletion() implements OperatorRequest<Boolean> {}
 
-    /** Resumes a partition that has lost every copy of its tail, and returns the skipped offsets. Any broker answers it. */
+    /** Describes what the bucket and the running brokers hold of a partition without a writable leader. Any broker answers it. */
+    record DescribeCopies(String topic, int partitionIndex) implements OperatorRequest<PartitionCopies> {}
+
+    /** Resumes a read-only partition after its longest surviving log, and returns the skipped offsets. Any broker answers it. */
     record RecoverPartition(String topic, int partitionIndex) implements OperatorRequest<OffsetRange> {}
 }

@@ -69,8 +69,12 @@ public final class AccessRules {
     public static void authorizeOperatorRequest(Permissions permissions, Class<?> type) {
         permissions.requireCluster(
                 switch (type.getSimpleName()) {
-                    case "DescribeCluster", "DescribeBroker", "LocateOffset", "PreviewRetention", "DescribePlacement" ->
-                        AclOperation.DESCRIBE;
+                    case "DescribeCluster",
+                            "DescribeCopies",
+                            "DescribeBroker",
+                            "LocateOffset",
+                            "PreviewRetention",
+                            "DescribePlacement" -> AclOperation.DESCRIBE;
                     // That includes verification, which changes nothing but downloads whole histories.
                     default -> AclOperation.ALTER;
                 });

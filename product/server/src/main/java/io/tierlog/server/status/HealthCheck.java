@@ -13,6 +13,7 @@ import io.tierlog.tiering.TieringStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the problems of a cluster from its state, the most severe first. */
@@ -23,15 +24,17 @@ final class HealthCheck {
     private static final float DISK_PRESSURE_THRESHOLD = 0.5f;
 
     private final List<Topic> topics;
+    private final boolean controllerReachable;
     private final List<Problem> problems = new ArrayList<>();
 
-    private HealthCheck(List<Topic> topics) {
+    private HealthCheck(List<Topic> topics, boolean controllerReachable) {
+        this.controllerReachable = controllerReachable;
         this.topics = topics;
     }
 
     static List<Problem> findProblems(
             ClusterDescription cluster, List<Broker> brokers, Map<Integer, String> brokerErrors, List<Topic> topics) {
-        HealthCheck check = new HealthCheck(topics);
+        HealthCheck check = new HealthCheck(topics, cluster.controllerReachable());
         if (!cluster.controllerReachable()) {
             check.problems.add(new Problem(
                     "The controllers are unreachable or have no quorum, so this report may be outdated",
@@ -41,8 +44,8 @@ final class HealthCheck {
                 PartitionHealth.OFFLINE, "without a leader", "Start the brokers that hold their replicas.");
         check.checkPartitions(
                 PartitionHealth.READ_ONLY,
-                "read-only, because every copy of the tail is lost",
-                "Bring back a broker with an intact disk, or run 'tierlog partition recover --accept-data-loss'.");
+                "read-only, because no running broker is proven to hold the whole tail",
+                "Start the brokers with their original disks, and erase none. Otherwise run 'tierlog partition recover', which shows the surviving copies and keeps the longest.");
         check.checkPartitions(
                 PartitionHealth.UNDER_MIN_ISR,
                 "below min.insync.replicas, so writes are refused",
@@ -57,24 +60,46 @@ final class HealthCheck {
     }
 
     private void checkPartitions(PartitionHealth health, String description, String action) {
-        List<String> names = topics.stream()
-                .flatMap(topic -> topic.partitions().stream()
-                        .filter(partition -> partition.getHealth() == health)
-                        .map(partition ->
-                                topic.name() + "-" + partition.metadata().index()))
-                .toList();
+        List<String> names = listPartitionNames(partition -> partition.getHealth() == health);
         if (!names.isEmpty()) {
-            String examples = String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_PARTITION_COUNT)));
+
             problems.add(new Problem(
-                    "%d %s %s: %s%s"
+                    "%d %s %s: %s"
                             .formatted(
                                     names.size(),
                                     names.size() == 1 ? "partition is" : "partitions are",
                                     description,
-                                    examples,
-                                    names.size() > MAX_LISTED_PARTITION_COUNT ? ", ..." : ""),
+                                    formatExamples(names)),
                     action));
         }
+    }
+
+    private List<String> listPartitionNames(Predicate<ClusterStatus.Partition> condition) {
+        return topics.stream()
+                .flatMap(topic -> topic.partitions().stream()
+                        .filter(condition)
+                        .map(partition ->
+                                topic.name() + "-" + partition.metadata().index()))
+                .toList();
+    }
+
+    private static String formatExamples(List<String> names) {
+        return String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_PARTITION_COUNT)))
+                + (names.size() > MAX_LISTED_PARTITION_COUNT ? ", ..." : "");
+    }
+
+    /** Allows an empty directory only if a leader that answers is confirmed to hold every record of the broker's replicas. */
+    private String describeDiskAdvice(int brokerId) {
+        if (!controllerReachable) {
+            return " with its disk. Do not erase it: without the controllers, nothing proves that other brokers hold its records.";
+        }
+        List<String> names =
+                listPartitionNames(partition -> partition.metadata().replicas().contains(brokerId)
+                        && (partition.metadata().readOnly() || partition.leaderReplica() == null));
+        return names.isEmpty()
+                ? "; an empty data directory is allowed."
+                : " with its disk. Do not erase it: it may hold the only copy of records of " + formatExamples(names)
+                        + ".";
     }
 
     private void checkController(ControllerStatus controller) {
@@ -110,7 +135,7 @@ final class HealthCheck {
                                     : " is down at ")
                             + broker.address()
                             + (error == null ? "" : ": " + error),
-                    "Check its process and its log, and start it again; an empty data directory is allowed."));
+                    "Check its process and its log, and start it again" + describeDiskAdvice(broker.brokerId())));
             return;
         }
         checkDamagedObjects(name, usage.tiering());

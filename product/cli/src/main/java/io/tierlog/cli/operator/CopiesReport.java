@@ -1,0 +1,69 @@
+package io.tierlog.cli.operator;
+
+import io.tierlog.cli.support.Polling;
+import io.tierlog.metadata.rpc.PartitionCopies;
+import io.tierlog.server.operator.OperatorClient;
+import io.tierlog.server.operator.OperatorRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.TopicPartition;
+
+/** What {@code partition recover} shows of one partition before it changes anything. */
+record CopiesReport(TopicPartition partition, PartitionCopies copies) {
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Describes the copies, after the running replicas have reported their logs or {@link #REPORT_TIMEOUT} has passed. */
+    static CopiesReport fetchReport(OperatorClient client, TopicPartition partition)
+            throws IOException, InterruptedException {
+        OperatorRequest.DescribeCopies request =
+                new OperatorRequest.DescribeCopies(partition.topic(), partition.partition());
+        AtomicReference<PartitionCopies> copies = new AtomicReference<>();
+        Polling.waitUntil(REPORT_TIMEOUT, () -> {
+            PartitionCopies latestCopies = client.sendRequest(request);
+            copies.set(latestCopies);
+            return latestCopies.pendingBrokerIds().isEmpty();
+        });
+        return new CopiesReport(partition, Objects.requireNonNull(copies.get()));
+    }
+
+    String formatText() {
+        List<String> lines = new ArrayList<>();
+        lines.add("Copies of " + partition + ":");
+        lines.add("bucket: "
+                + (copies.remoteEndOffset() == 0 ? "nothing" : "up to offset " + (copies.remoteEndOffset() - 1)));
+        copies.copies().forEach(copy -> lines.add("broker %d: %s".formatted(copy.brokerId(), formatCopy(copy))));
+        copies.pendingBrokerIds()
+                .forEach(brokerId -> lines.add("broker %d: has not reported its log".formatted(brokerId)));
+        copies.unreachableBrokerIds()
+                .forEach(brokerId -> lines.add("broker %d: not running; its disk may hold more".formatted(brokerId)));
+        long gapStartOffset = copies.getRecoverableEndOffset();
+        lines.add("A recovery keeps %s, and starts the gap at offset %d"
+                .formatted(
+                        gapStartOffset > copies.remoteEndOffset()
+                                ? "the log of broker "
+                                        + copies.copies().getFirst().brokerId()
+                                : "what the bucket holds",
+                        gapStartOffset));
+        if (copies.committedEndOffset() > gapStartOffset) {
+            lines.add("At least the offsets %d to %d were committed, and no running broker can serve them"
+                    .formatted(gapStartOffset, copies.committedEndOffset() - 1));
+        }
+        return String.join("\n  ", lines);
+    }
+
+    private String formatCopy(PartitionCopies.LogCopy copy) {
+        String usablePart = copy.recoverableEndOffset() > copies.remoteEndOffset()
+                ? "up to offset %d (leader epoch %d)"
+                        .formatted(
+                                copy.recoverableEndOffset() - 1, copy.position().epoch())
+                : "nothing beyond the bucket";
+        return copy.position().endOffset() > copy.recoverableEndOffset()
+                ? "%s; its further records, up to offset %d, are damaged or do not continue the history"
+                        .formatted(usablePart, copy.position().endOffset() - 1)
+                : usablePart;
+    }
+}
