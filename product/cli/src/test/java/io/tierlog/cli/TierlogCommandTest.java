@@ -8,6 +8,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -62,7 +64,8 @@ class TierlogCommandTest {
         status --bootstrap-server localhost | HOST:PORT
         consume --topic t --from yesterday | 2026-05-01T08:00:00Z
         consume --topic t --follow --json | --max-records
-        topic alter --topic t | --config
+        cluster stop --directory=~/cluster                                   | absolute path
+            topic alter --topic t                                                | --config
         store faults --endpoint http://127.0.0.1:1 --error-percent 101 | probability
         """)
     void refusesWrongUsageWithoutCreatingFiles(String commandLine, String expectedMessage) {
@@ -83,6 +86,22 @@ class TierlogCommandTest {
                 .startsWith("{\"error\":\"No broker is reachable")
                 .hasLineCount(1);
         assertThat(stderr.toString()).hasLineCount(1);
+    }
+
+    @Test
+    void usesBootstrapServersOfCommandConfigAndNamesWrongEncoding() throws IOException {
+        Path file = directory.resolve("client.properties");
+        try (PortRange ports = PortRange.reserveRange()) {
+            String address = "127.0.0.1:" + ports.getBasePort();
+            Files.writeString(file, "\uFEFFbootstrap.servers = " + address + " \r\n");
+            assertThat(runCommand("status --command-config " + file)).isEqualTo(1);
+            assertThat(stderr.toString()).contains("No broker is reachable", address);
+
+            Files.writeString(file, "client.id=a", StandardCharsets.UTF_16);
+            assertThat(runCommand("status --bootstrap-server " + address + " --command-config " + file))
+                    .isEqualTo(1);
+            assertThat(stderr.toString()).contains(file + " is not encoded in UTF-8");
+        }
     }
 
     @Test

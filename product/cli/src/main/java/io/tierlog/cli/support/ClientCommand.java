@@ -1,6 +1,7 @@
 package io.tierlog.cli.support;
 
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.config.TypedInput;
 import io.tierlog.runtime.security.ClientSettings;
 import io.tierlog.server.operator.OperatorClient;
 import java.io.IOException;
@@ -9,12 +10,12 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A command that talks to a running cluster. */
 public abstract class ClientCommand extends BaseCommand {
+    private static final String DEFAULT_BOOTSTRAP_SERVERS = "127.0.0.1:9092";
     private static final int REQUEST_TIMEOUT_MS = 10_000;
     private static final int API_TIMEOUT_MS = 20_000;
 
@@ -22,8 +23,10 @@ public abstract class ClientCommand extends BaseCommand {
             names = "--bootstrap-server",
             order = 90,
             paramLabel = "HOST:PORT[,...]",
-            description = "Brokers to connect to first. Default: ${DEFAULT-VALUE}.")
-    String bootstrapServers = "127.0.0.1:9092";
+            description = "Brokers to connect to first. Default: bootstrap.servers of --command-config, or "
+                    + DEFAULT_BOOTSTRAP_SERVERS + ".")
+    @Nullable
+    String bootstrapServers;
 
     @Option(
             names = "--command-config",
@@ -43,21 +46,31 @@ public abstract class ClientCommand extends BaseCommand {
 
     /** Returns a modifiable map of the settings that every Kafka client of this command shares. */
     protected final Map<String, Object> createClientProperties() throws IOException {
-        for (String address : bootstrapServers.split(",", -1)) {
-            checkUsage(
-                    address.strip().matches(".+:\\d{1,5}"),
-                    "--bootstrap-server must be a comma-separated list of HOST:PORT, but is '" + bootstrapServers
-                            + "'");
-        }
+
         Map<String, Object> properties = new HashMap<>();
         if (nodeConfigFile != null) {
             properties.putAll(ClientSettings.createForNode(
                     NodeConfig.load(nodeConfigFile, System.getenv()).security()));
         }
         if (commandConfigFile != null) {
-            properties.putAll(Utils.propsToStringMap(Utils.loadProps(commandConfigFile.toString())));
+            properties.putAll(TypedInput.readProperties("The --command-config file", commandConfigFile));
         }
-        properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+        String addresses = bootstrapServers != null
+                ? bootstrapServers
+                : properties
+                        .getOrDefault(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, DEFAULT_BOOTSTRAP_SERVERS)
+                        .toString();
+        for (String address : addresses.split(",", -1)) {
+            checkUsage(
+                    address.strip().matches(".+:\\d{1,5}"),
+                    "%s must be a comma-separated list of HOST:PORT, but is '%s'"
+                            .formatted(
+                                    bootstrapServers != null
+                                            ? "--bootstrap-server"
+                                            : CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
+                                    addresses));
+        }
+        properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, addresses);
         properties.putIfAbsent(CommonClientConfigs.CLIENT_ID_CONFIG, "tierlog-cli");
         if (properties.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_TIMEOUT_MS) == null) {
             properties.putIfAbsent(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, API_TIMEOUT_MS);
@@ -66,7 +79,9 @@ public abstract class ClientCommand extends BaseCommand {
     }
 
     protected final OperatorClient createOperatorClient() throws IOException {
-        return new OperatorClient(bootstrapServers, createClientProperties());
+        Map<String, Object> properties = createClientProperties();
+        return new OperatorClient(
+                String.valueOf(properties.get(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG)), properties);
     }
 
     /** Fails at once if no broker answers; the stock client alone would retry until its timeout and not say why. */

@@ -237,7 +237,7 @@ class SecuredClusterTest {
     @Test
     void reachesEveryBrokerWithTheConfigurationOfANodeThatHasItsOwnCertificate() throws Exception {
         SecurityConfig.TlsFiles files = secured.authority().issueCertificate("other-machine");
-        String settings = Files.readString(getConfigFile())
+        String settings = Files.readString(getConfigFile()).replaceAll("(?m)^tls\\.(certificate|key)\\.file=.*", "")
                 + "\ntls.certificate.file=%s\ntls.key.file=%s\n".formatted(files.certificateFile(), files.keyFile());
         Path file = secured.authority().replaceFile("other-machine.properties", settings);
         Conditions.waitUntil(
@@ -249,7 +249,10 @@ class SecuredClusterTest {
 
         Path otherAuthority =
                 new TestAuthority(CLUSTER.getDirectory().getPath().resolve("unrelated")).getAuthorityFile();
-        secured.authority().replaceFile("other-machine.properties", settings + "tls.ca.file=" + otherAuthority);
+        secured.authority()
+                .replaceFile(
+                        "other-machine.properties",
+                        settings.replaceAll("(?m)^tls\\.ca\\.file=.*", "") + "tls.ca.file=" + otherAuthority);
         assertThat(CLUSTER.runCommand("status", "--node-config=" + file).stderr())
                 .contains("SSL handshake failed", "certification path");
     }
