@@ -17,6 +17,7 @@ import io.tierlog.metadata.decision.LogReports;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.AppliedPosition;
+import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
@@ -98,7 +99,11 @@ final class ActiveController implements BucketJobs.Host {
                 loop,
                 term,
                 new DecisionInputs(
-                        environment.random(), detector::hasRecentHeartbeat, logReports, clusterClock::getMaxTimeMs),
+                        environment.random(),
+                        detector::hasRecentHeartbeat,
+                        detector::cannotReach,
+                        logReports,
+                        clusterClock::getMaxTimeMs),
                 owner::restartLeadership);
         this.synchronizer = new SessionSynchronizer(
                 history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);
@@ -196,9 +201,9 @@ final class ActiveController implements BucketJobs.Host {
             return;
         }
         switch (message) {
-            case BrokerMessage.Heartbeat(long wallClockMs, boolean stopping) -> {
+            case BrokerMessage.Heartbeat(long wallClockMs, boolean stopping, BrokerCondition condition) -> {
                 session.recordWallClock(wallClockMs, environment.clock().getMonotonicNanos());
-                session.recordHeartbeat(stopping);
+                session.recordHeartbeat(stopping, condition);
                 periodicDecisions.checkBrokers(getImage());
             }
             case BrokerMessage.Register register ->

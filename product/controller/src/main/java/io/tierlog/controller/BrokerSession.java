@@ -3,6 +3,7 @@ package io.tierlog.controller;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.io.Connection;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ final class BrokerSession {
     private boolean subscribed;
     private boolean heartbeatReceived;
     private boolean stopping;
+    private BrokerCondition condition = BrokerCondition.HEALTHY;
     private boolean closed;
     private boolean crashed;
     private int pendingRequestCount;
@@ -58,9 +60,14 @@ final class BrokerSession {
     }
 
     /** Notes a heartbeat that arrived after the current image was sent. */
-    void recordHeartbeat(boolean isStopping) {
+    void recordHeartbeat(boolean isStopping, BrokerCondition newCondition) {
         heartbeatReceived = true;
         stopping = isStopping;
+        condition = newCondition;
+    }
+
+    BrokerCondition getCondition() {
+        return condition;
     }
 
     /** Returns the status that the last heartbeat requests, or null before its first heartbeat. */

@@ -3,6 +3,7 @@ package io.tierlog.controller;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.wire.BrokerCondition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -90,6 +91,20 @@ final class FailureDetector {
         return session != null && !session.isClosed() && getSilenceNanos(session) < timeoutNanos / 2;
     }
 
+    /** Returns whether the broker {@code sourceId} reports that the replication port of {@code targetId} does not answer. */
+    boolean cannotReach(int sourceId, int targetId) {
+        BrokerSession session = findSession(sourceId);
+        return session != null
+                && !session.isClosed()
+                && session.getCondition().unreachableBrokerIds().contains(targetId);
+    }
+
+    boolean hasUnreachableBroker() {
+        return sessionsByStartId.values().stream()
+                .anyMatch(session -> !session.isClosed()
+                        && !session.getCondition().unreachableBrokerIds().isEmpty());
+    }
+
     boolean isLongUnavailable(int brokerId) {
         return getSilenceNanos(findSession(brokerId)) > unavailabilityTimeoutNanos;
     }
@@ -116,8 +131,36 @@ final class FailureDetector {
             return new StatusChange(
                     broker, Status.FENCED, "it was silent for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
         }
+        if (session != null && !session.isClosed() && isFencedAsBlocked(broker, session.getCondition())) {
+            return new StatusChange(
+                    broker,
+                    Status.FENCED,
+                    "one of its event loops is blocked for "
+                            + session.getCondition().blockedMs() + " ms");
+        }
         Status requestedStatus = session == null || session.isClosed() ? null : session.getRequestedStatus();
-        return requestedStatus == null ? null : new StatusChange(broker, requestedStatus, "its heartbeat asks for it");
+        return requestedStatus == null ? null : new StatusChange(broker, requestedStatus, "its heartbeat requests it");
+    }
+
+    /**
+     * A load or a metadata change that delays most brokers would delay the new leaders too, so a blocked broker is fenced only
+     * if a majority of the others is responsive or, after the unavailability timeout, any other.
+     */
+    private boolean isFencedAsBlocked(BrokerRegistration broker, BrokerCondition condition) {
+        if (!condition.isBlocked() || broker.status() == Status.FENCED) {
+            return condition.isBlocked();
+        }
+        List<BrokerRegistration> others = imageSupplier.get().brokers().values().stream()
+                .filter(other -> other.brokerId() != broker.brokerId() && other.status() == Status.ACTIVE)
+                .toList();
+        long responsiveCount = others.stream()
+                .map(other -> sessionsByStartId.get(other.startId()))
+                .filter(other ->
+                        other != null && other.getCondition().blockedMs() < BrokerCondition.BLOCKED_THRESHOLD_MS / 2)
+                .count();
+        return TimeUnit.MILLISECONDS.toNanos(condition.blockedMs()) > unavailabilityTimeoutNanos
+                ? responsiveCount > 0
+                : 2 * responsiveCount > others.size();
     }
 
     private @Nullable BrokerSession findSession(int brokerId) {

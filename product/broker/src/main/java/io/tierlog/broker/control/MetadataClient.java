@@ -12,6 +12,7 @@ import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.AppliedPosition;
+import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import java.io.IOException;
@@ -76,6 +77,7 @@ public final class MetadataClient implements ControllerClient {
     private @Nullable Long challengedBrokerEpoch;
 
     private long brokerEpoch = NO_BROKER_EPOCH;
+    private BrokerCondition condition = BrokerCondition.HEALTHY;
     private boolean stopping;
     private boolean failed;
     private long tickCount;
@@ -142,6 +144,20 @@ public final class MetadataClient implements ControllerClient {
         return shutdown;
     }
 
+    public EventLoop getEventLoop() {
+        return loop;
+    }
+
+    /** Sets the condition that the heartbeats report, and reports a change at once. */
+    public void reportCondition(BrokerCondition newCondition) {
+        loop.execute(() -> {
+            if (!condition.equals(newCondition)) {
+                condition = newCondition;
+                sendSessionHeartbeat();
+            }
+        });
+    }
+
     /** Returns whether the broker is registered and has a session with a controller that reports itself as active. */
     public boolean isConnected() {
         return connected;
@@ -191,7 +207,7 @@ public final class MetadataClient implements ControllerClient {
     }
 
     private BrokerMessage createHeartbeat() {
-        return new BrokerMessage.Heartbeat(environment.clock().getWallClockMillis(), stopping);
+        return new BrokerMessage.Heartbeat(environment.clock().getWallClockMillis(), stopping, condition);
     }
 
     /** Opens a session with the active controller of the highest generation and term, unless one is open. */

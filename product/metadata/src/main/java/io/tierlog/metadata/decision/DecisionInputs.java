@@ -1,5 +1,6 @@
 package io.tierlog.metadata.decision;
 
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -9,12 +10,18 @@ import java.util.random.RandomGenerator;
  *
  * @param hasRecentHeartbeat tests a broker id; false for a broker that is disconnected, or that this controller leader
  *     has not heard from. It affects availability, never whether a leader holds the committed records
+ * @param cannotReach tests whether the first broker reports that the second one's replication port does not answer. It too
+ *     affects only availability
  * @param currentTimeMs the cluster time that a tick would set now; the image's is only that of the last tick
  */
 public record DecisionInputs(
-        RandomGenerator random, IntPredicate hasRecentHeartbeat, LogReports logReports, LongSupplier currentTimeMs) {
+        RandomGenerator random,
+        IntPredicate hasRecentHeartbeat,
+        BiPredicate<Integer, Integer> cannotReach,
+        LogReports logReports,
+        LongSupplier currentTimeMs) {
     /** Creates inputs for a caller whose cluster time stands still between its ticks. */
     public DecisionInputs(RandomGenerator random, IntPredicate hasRecentHeartbeat, LogReports logReports) {
-        this(random, hasRecentHeartbeat, logReports, () -> Long.MIN_VALUE);
+        this(random, hasRecentHeartbeat, (_, _) -> false, logReports, () -> Long.MIN_VALUE);
     }
 }

@@ -90,7 +90,7 @@ final class Elections {
                     "No other member of isr=%s of partition %s has sent a heartbeat recently"
                             .formatted(state.isr(), partitionId));
         }
-        moveLeadership(partitionId, partition, chooseLeader(candidates));
+        moveLeadership(partitionId, partition, chooseLeader(state, candidates));
     }
 
     void withdrawReplica(ControllerRequest.WithdrawReplica request) {
@@ -113,7 +113,7 @@ final class Elections {
         if (!canElectPreferredLeader(state)) {
             throw new RequestException(
                     Errors.PREFERRED_LEADER_NOT_AVAILABLE,
-                    "The preferred leader %d of partition %s is not a responsive member of isr=%s"
+                    "The preferred leader %d of partition %s is not a responsive and reachable member of isr=%s"
                             .formatted(preferredId, partitionId, state.isr()));
         }
         moveLeadership(partitionId, partition, preferredId);
@@ -139,6 +139,32 @@ final class Elections {
                 remainingCount--;
             }
         }
+    }
+
+    void replaceUnreachableLeaders() {
+        entry.getImage().forEachPartition((partitionId, partition) -> {
+            PartitionState state = partition.state();
+            int followerCount = entry.filterActiveBrokers(state.replicas()).size() - 1;
+            if (!state.hasWritableLeader() || countCutOffReplicas(state, state.leaderId()) < followerCount) {
+                return;
+            }
+            List<Integer> completeReplicas = state.isr().size() > 1
+                    ? state.isr()
+                    : entry.filterActiveBrokers(removeIds(state.eligibleReplicas(), state.restartedReplicas()));
+            List<Integer> candidates = completeReplicas.stream()
+                    .filter(brokerId ->
+                            hasRecentHeartbeat(brokerId) && countCutOffReplicas(state, brokerId) < followerCount)
+                    .toList();
+            if (candidates.isEmpty()) {
+                return;
+            }
+            PartitionChange change = new PartitionChange(partitionId, partition);
+            if (state.isr().size() == 1) {
+                change.removeBroker(state.leaderId(), this::hasRecentHeartbeat);
+            }
+            change.electLeader(chooseLeader(state, candidates));
+            recordChange(change);
+        });
     }
 
     void electWithoutUnavailableReplicas(IntPredicate isLongUnavailable) {
@@ -176,7 +202,7 @@ final class Elections {
                             .toList();
         }
         if (!candidates.isEmpty()) {
-            change.electLeader(chooseLeader(candidates));
+            change.electLeader(chooseLeader(state, candidates));
             return;
         }
         electFromReports(change);
@@ -271,15 +297,18 @@ final class Elections {
             return;
         }
         if (state.fullyUploaded() && !entry.getImage().unpublishedGaps().containsKey(change.getPartitionId())) {
-            change.electLeaderWithReset(chooseLeader(candidates));
+            change.electLeaderWithReset(chooseLeader(state, candidates));
         } else if (state.leaderId() == NO_LEADER) {
-            change.electReadOnlyLeader(chooseLeader(candidates));
+            change.electReadOnlyLeader(chooseLeader(state, candidates));
         }
     }
 
     private boolean canElectPreferredLeader(PartitionState state) {
         int preferredId = state.replicas().getFirst();
-        return state.leaderId() != preferredId && state.isr().contains(preferredId) && hasRecentHeartbeat(preferredId);
+        return state.leaderId() != preferredId
+                && state.isr().contains(preferredId)
+                && hasRecentHeartbeat(preferredId)
+                && countCutOffReplicas(state, preferredId) <= countCutOffReplicas(state, state.leaderId());
     }
 
     private void moveLeadership(PartitionId partitionId, Partition partition, int leaderId) {
@@ -288,11 +317,19 @@ final class Elections {
         recordChange(change);
     }
 
-    /** Returns the candidate that leads the fewest partitions, a responsive one if there is any. */
-    private int chooseLeader(List<Integer> candidates) {
+    /** Returns how many active replicas could not follow {@code leaderId}, because its replication port does not answer them. */
+    private long countCutOffReplicas(PartitionState state, int leaderId) {
+        return entry.filterActiveBrokers(state.replicas()).stream()
+                .filter(brokerId -> entry.getInputs().cannotReach().test(brokerId, leaderId))
+                .count();
+    }
+
+    /** Prefers a responsive candidate, then one that the most replicas can reach, then one that leads the fewest partitions. */
+    private int chooseLeader(PartitionState state, List<Integer> candidates) {
         return Collections.min(
                 candidates,
                 Comparator.comparing((Integer brokerId) -> !hasRecentHeartbeat(brokerId))
+                        .thenComparingLong(brokerId -> countCutOffReplicas(state, brokerId))
                         .thenComparingInt(this::getLeaderCount));
     }
 

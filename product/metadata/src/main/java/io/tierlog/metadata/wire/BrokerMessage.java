@@ -31,7 +31,7 @@ public sealed interface BrokerMessage {
             implements BrokerMessage {}
 
     /** Renews the session. With {@code stopping}, the broker asks to be removed from leadership and ISR membership. */
-    record Heartbeat(long wallClockMs, boolean stopping) implements BrokerMessage {}
+    record Heartbeat(long wallClockMs, boolean stopping, BrokerCondition condition) implements BrokerMessage {}
 
     /**
      * Replaces the registration with {@code previousBrokerEpoch} (-1 for none). It is ignored if that is not the current
