@@ -27,5 +27,11 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <!-- The version that kafka-clients uses. -->
+      <version>1.11.2</version>
+    </dependency>
   </dependencies>
 </project>

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Checks the batches that producers send. It holds decompression buffers, so each shard has its own instance. */
+/** Checks the batches that producers send. It holds decompression buffers, so each thread has its own instance. */
 public final class BatchValidator {
     /** The value of {@code logAppendTimeMs} that keeps the producer's timestamps. */
     public static final long CREATE_TIME = -1;
@@ -33,6 +33,19 @@ public final class BatchValidator {
      */
     public void validateBatch(
             ByteBuf records, int maxMessageBytes, long logAppendTimeMs, TimestampRange allowedTimestamps) {
+        validateWithinLimit(records, maxMessageBytes, logAppendTimeMs, allowedTimestamps, Long.MAX_VALUE);
+    }
+
+    /**
+     * Like {@link #validateBatch}, but returns false, with {@code records} unchanged, if the decision needs more than {@code
+     * workLimitBytes} of decompressed records.
+     */
+    public boolean validateWithinLimit(
+            ByteBuf records,
+            int maxMessageBytes,
+            long logAppendTimeMs,
+            TimestampRange allowedTimestamps,
+            long workLimitBytes) {
         int index = records.readerIndex();
         checkFraming(records, index, maxMessageBytes);
         int actualCrc = computeCrc(records, index, crc);
@@ -44,9 +57,26 @@ public final class BatchValidator {
         }
         checkAttributes(RecordBatches.getAttributes(records, index));
         checkProducer(records, index);
-        long maxTimestamp = checkRecords(records, index, maxMessageBytes, allowedTimestamps);
+        long maxRecordBytes = Math.max(DECOMPRESSED_LIMIT_BYTES, (long) DECOMPRESSED_LIMIT_RATIO * maxMessageBytes);
+        long maxTimestamp;
+        try {
+            maxTimestamp = checkRecords(records, index, Math.min(maxRecordBytes, workLimitBytes), allowedTimestamps);
+        } catch (SizeLimitException e) {
+            if (e.getLimitBytes() == workLimitBytes) {
+                return false;
+            }
+            throw new RequestException(Errors.MESSAGE_TOO_LARGE, String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            throw createInvalidRecord("The batch has malformed records: " + e.getMessage());
+        }
         boolean isCreateTime = logAppendTimeMs == CREATE_TIME;
         setTimestamp(records, index, isCreateTime, isCreateTime ? maxTimestamp : logAppendTimeMs, crc);
+        return true;
+    }
+
+    /** Returns how many bytes this validator has decompressed since its creation. */
+    public long getDecompressedBytes() {
+        return scanner.getDecompressedBytes();
     }
 
     /** Raises the log append time of the validated {@code batch} to {@code minTimeMs}, if it is lower. */
@@ -114,25 +144,19 @@ public final class BatchValidator {
     }
 
     /** Returns the highest timestamp of the records. */
-    private long checkRecords(ByteBuf records, int index, int maxMessageBytes, TimestampRange allowedTimestamps) {
+    private long checkRecords(ByteBuf records, int index, long maxRecordBytes, TimestampRange allowedTimestamps)
+            throws IOException {
         int recordCount = RecordBatches.getRecordCount(records, index);
         int lastOffsetDelta = RecordBatches.getLastOffsetDelta(records, index);
         if (recordCount <= 0 || lastOffsetDelta != recordCount - 1) {
             throw createInvalidRecord(
                     "The batch has recordCount=%d and lastOffsetDelta=%d".formatted(recordCount, lastOffsetDelta));
         }
-        long maxRecordBytes = Math.max(DECOMPRESSED_LIMIT_BYTES, (long) DECOMPRESSED_LIMIT_RATIO * maxMessageBytes);
         try {
-            try {
-                scanner.openBatch(records, index, maxRecordBytes);
-                return scanRecords(recordCount, RecordBatches.getBaseTimestamp(records, index), allowedTimestamps);
-            } finally {
-                scanner.closeBatch();
-            }
-        } catch (RecordScanner.SizeLimitException e) {
-            throw new RequestException(Errors.MESSAGE_TOO_LARGE, String.valueOf(e.getMessage()));
-        } catch (IOException e) {
-            throw createInvalidRecord("The batch has malformed records: " + e.getMessage());
+            scanner.openReceivedBatch(records, index, maxRecordBytes);
+            return scanRecords(recordCount, RecordBatches.getBaseTimestamp(records, index), allowedTimestamps);
+        } finally {
+            scanner.closeBatch();
         }
     }
 

@@ -6,7 +6,8 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
+import java.nio.BufferUnderflowException;
+import java.util.OptionalInt;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -18,21 +19,7 @@ import org.jspecify.annotations.Nullable;
  * batch passes through a fixed window, so memory does not depend on its decompressed size. Not thread-safe.
  */
 final class RecordScanner {
-    /** The records of a compressed batch exceed the limit that was passed to {@link #openBatch}. */
-    static final class SizeLimitException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        SizeLimitException(long maxRecordBytes) {
-            super("The decompressed records exceed the limit of " + maxRecordBytes + " bytes");
-        }
-    }
-
     private static final int WINDOW_BYTES = 32 * 1024;
-    private static final int SNAPPY_HEADER_BYTES = 16;
-    private static final long SNAPPY_MAGIC = 0x82534E4150505900L;
-
-    /** Snappy's densest element encodes 64 bytes in 3. */
-    private static final int SNAPPY_MAX_RATIO = 22;
 
     private final BufferSupplier codecBuffers = BufferSupplier.create();
     private ByteBuf window = Unpooled.EMPTY_BUFFER;
@@ -45,20 +32,26 @@ final class RecordScanner {
     private long sourcePosition;
 
     private long maxRecordBytes;
+    private long decompressedBytes;
     private long timestampDelta;
     private int offsetDelta;
 
-    /** Starts on the batch at {@code batchIndex}, whose size is valid. The caller then calls {@link #closeBatch}. */
-    void openBatch(ByteBuf buffer, int batchIndex, long maxRecordBytes) throws IOException {
-        this.maxRecordBytes = maxRecordBytes;
-        source = buffer;
-        index = batchIndex + RecordBatches.HEADER_BYTES;
-        limit = batchIndex + RecordBatches.getSizeBytes(buffer, batchIndex);
-        sourcePosition = -index;
-        int codecId = RecordBatches.getCodecId(buffer, batchIndex);
-        if (codecId != 0) {
-            openStream(codecId);
-        }
+    /** Starts on the stored batch at {@code batchIndex}. The caller then calls {@link #closeBatch}. */
+    void openStoredBatch(ByteBuf buffer, int batchIndex) throws IOException {
+        openBatch(buffer, batchIndex, Long.MAX_VALUE, false);
+    }
+
+    /**
+     * Like {@link #openStoredBatch}, for a producer's batch, whose size is valid. If all records are read and {@link
+     * #hasRemainingBytes} is false, compressed records were one complete frame that every client decodes.
+     */
+    void openReceivedBatch(ByteBuf buffer, int batchIndex, long maxRecordBytes) throws IOException {
+        openBatch(buffer, batchIndex, maxRecordBytes, true);
+    }
+
+    /** Returns how many bytes this scanner has decompressed since its creation. */
+    long getDecompressedBytes() {
+        return decompressedBytes;
     }
 
     /** Reads the next record, whose deltas the getters then return. */
@@ -105,19 +98,31 @@ final class RecordScanner {
         }
     }
 
-    private void openStream(int codecId) throws IOException {
+    private void openBatch(ByteBuf buffer, int batchIndex, long maxRecordBytes, boolean checksFrame)
+            throws IOException {
+        this.maxRecordBytes = maxRecordBytes;
+
+        source = buffer;
+        index = batchIndex + RecordBatches.HEADER_BYTES;
+        limit = batchIndex + RecordBatches.getSizeBytes(buffer, batchIndex);
+        sourcePosition = -index;
+        int codecId = RecordBatches.getCodecId(buffer, batchIndex);
+        if (codecId != 0) {
+            openStream(codecId, checksFrame);
+        }
+    }
+
+    private void openStream(int codecId, boolean checksFrame) throws IOException {
         if (codecId > CompressionType.ZSTD.id) {
             throw new CorruptDataException("Unknown compression codecId=" + codecId);
         }
-        ByteBuffer compressed = source.nioBuffer(index, limit - index).slice();
         CompressionType codec = CompressionType.forId(codecId);
-        if (codec == CompressionType.SNAPPY) {
-            checkSnappyLengths();
-        }
         try {
-            stream = Compression.of(codec).build().wrapForInput(compressed, RecordBatches.MAGIC, codecBuffers);
+            stream = checksFrame ? openCheckedDecoder(codec, source.slice(index, limit - index)) : openDecoder(codec);
         } catch (KafkaException e) {
             throw new CorruptDataException("Invalid %s header: %s".formatted(codec, e.getMessage()));
+        } catch (IndexOutOfBoundsException | BufferUnderflowException _) {
+            throw new CorruptDataException("The %s frame is incomplete".formatted(codec));
         }
         if (window.capacity() == 0) {
             window = Unpooled.wrappedBuffer(new byte[WINDOW_BYTES]);
@@ -128,40 +133,31 @@ final class RecordScanner {
         sourcePosition = 0;
     }
 
-    /** The Snappy library allocates whatever length a block declares, so each length is bounded first. */
-    private void checkSnappyLengths() throws IOException {
-        if (!isAtSnappyHeader()) {
-            checkSnappyBlock(limit - index);
-        }
-        while (index < limit) {
-            if (isAtSnappyHeader()) {
-                index += SNAPPY_HEADER_BYTES;
-            } else {
-                int blockBytes = limit - index < Integer.BYTES ? -1 : source.getInt(index);
-                index += Integer.BYTES;
-                checkSnappyBlock(blockBytes);
+    private InputStream openCheckedDecoder(CompressionType codec, ByteBuf frame) throws IOException {
+        return switch (codec) {
+            case GZIP -> new GzipFrame(frame);
+            case SNAPPY -> {
+                SnappyFrame.checkFrame(frame, maxRecordBytes);
+                yield openDecoder(codec);
             }
-        }
+            case LZ4 -> {
+                OptionalInt checksum = Lz4Frame.checkFrame(frame);
+                yield checksum.isEmpty()
+                        ? openDecoder(codec)
+                        : Lz4Frame.verifyChecksum(openDecoder(codec), checksum.getAsInt());
+            }
+            case ZSTD -> {
+                maxRecordBytes = Math.min(maxRecordBytes, ZstdFrame.checkFrame(frame));
+                yield openDecoder(codec);
+            }
+            case NONE -> throw new IllegalArgumentException("codec=none has no frame");
+        };
     }
 
-    private boolean isAtSnappyHeader() {
-        return limit - index >= SNAPPY_HEADER_BYTES && source.getLong(index) == SNAPPY_MAGIC;
-    }
-
-    private void checkSnappyBlock(int blockBytes) throws IOException {
-        if (blockBytes <= 0 || blockBytes > limit - index) {
-            throw new CorruptDataException("A snappy block has an invalid length=" + blockBytes);
-        }
-        int endIndex = index + blockBytes;
-        long declaredBytes = readUnsignedVarlong(5);
-        if (declaredBytes > (long) blockBytes * SNAPPY_MAX_RATIO) {
-            throw new CorruptDataException(
-                    "A snappy block of length=%d declares decompressedLength=%d".formatted(blockBytes, declaredBytes));
-        }
-        if (declaredBytes > maxRecordBytes) {
-            throw new SizeLimitException(maxRecordBytes);
-        }
-        index = endIndex;
+    private InputStream openDecoder(CompressionType codec) {
+        return Compression.of(codec)
+                .build()
+                .wrapForInput(source.nioBuffer(index, limit - index).slice(), RecordBatches.MAGIC, codecBuffers);
     }
 
     private long getPosition() {
@@ -231,6 +227,7 @@ final class RecordScanner {
             // The codecs report some malformed input with unchecked exceptions.
             throw new CorruptDataException("Decompression failed: " + e);
         }
+        decompressedBytes += limit;
         if (sourcePosition + limit > maxRecordBytes) {
             throw new SizeLimitException(maxRecordBytes);
         }

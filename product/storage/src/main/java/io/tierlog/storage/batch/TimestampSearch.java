@@ -76,7 +76,7 @@ public final class TimestampSearch {
         TimestampMatch best = null;
         RecordScanner scanner = new RecordScanner();
         try {
-            scanner.openBatch(batches, index, Long.MAX_VALUE);
+            scanner.openStoredBatch(batches, index);
             for (long offset = baseOffset;
                     offset < endOffset && (best == null || best.timestamp() < timestamp);
                     offset++) {

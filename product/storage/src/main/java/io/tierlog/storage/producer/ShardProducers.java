@@ -135,7 +135,8 @@ public final class ShardProducers {
     private void expireQueuedTables() {
         for (int visitedCount = 0; !expirationQueue.isEmpty(); ) {
             if (visitedCount >= EXPIRATION_ENTRIES_PER_TASK) {
-                loop.execute(this::expireQueuedTables);
+                // Unlike a submitted task, a timer lets the I/O of the next iteration run first.
+                loop.schedule(1, this::expireQueuedTables);
                 return;
             }
             TableOwner owner = expirationQueue.remove();
