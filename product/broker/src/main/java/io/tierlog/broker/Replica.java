@@ -6,6 +6,7 @@ import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.partition.TieredPartition;
 import io.tierlog.broker.write.AppendQueue;
 import io.tierlog.broker.write.PartitionWriter;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.Partition;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Replica implements PartitionReplication.Listener {
     private final int brokerId;
 
+    private final Clock clock;
     private final EventLoop loop;
     private final AppendQueue appendQueue;
     private final LocalLog log;
@@ -44,6 +46,7 @@ final class Replica implements PartitionReplication.Listener {
             Partition partition) {
         this.brokerId = brokerId;
 
+        this.clock = environment.clock();
         this.loop = loop;
         this.appendQueue = appendQueue;
         this.log = log;
@@ -120,7 +123,7 @@ final class Replica implements PartitionReplication.Listener {
 
     @Override
     public void onLeadershipStarted(PartitionLeader leader) {
-        writer = new PartitionWriter(loop, served, log, tiering, leader, appendQueue);
+        writer = new PartitionWriter(clock, loop, served, log, tiering, leader, appendQueue);
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
     }

@@ -85,7 +85,8 @@ final class ImageBuilder {
             case MetadataRecord.BrokerUnregistered(int brokerId) -> brokers = brokers.minus(brokerId);
             case MetadataRecord.TopicChanged changed ->
                 changeTopic(changed.topicId(), changed.name(), changed.config());
-            case MetadataRecord.PartitionsAdded added -> addPartitions(getTopic(added.topicId()), added.states());
+            case MetadataRecord.PartitionsAdded added ->
+                addPartitions(getTopic(added.topicId()), added.states(), added.reservedEndOffset());
             case MetadataRecord.TopicDeleted deleted -> deleteTopic(getTopic(deleted.topicId()));
             case MetadataRecord.PartitionChanged changed -> changeState(changed.partitionId(), changed.state());
             case MetadataRecord.UploadBegun begun ->
@@ -148,10 +149,11 @@ final class ImageBuilder {
         topics = topics.plus(topicId, new Topic(topicId, name, config, topic == null ? List.of() : topic.partitions()));
     }
 
-    private void addPartitions(Topic topic, List<PartitionState> states) {
-        List<Partition> partitions = states.stream()
-                .map(state -> new Partition(state, RemoteLog.EMPTY))
-                .toList();
+    private void addPartitions(Topic topic, List<PartitionState> states, long reservedEndOffset) {
+        RemoteLog remoteLog = new RemoteLog(
+                0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0, reservedEndOffset);
+        List<Partition> partitions =
+                states.stream().map(state -> new Partition(state, remoteLog)).toList();
         setPartitions(
                 topic,
                 Stream.concat(topic.partitions().stream(), partitions.stream()).toList());

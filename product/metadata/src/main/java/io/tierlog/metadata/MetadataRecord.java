@@ -3,6 +3,7 @@ package io.tierlog.metadata;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.AddedField;
 import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.QuotaEntity;
@@ -40,7 +41,16 @@ public sealed interface MetadataRecord {
     /** Creates a topic or replaces its name and settings. A new topic gets its partitions in the same entry. */
     record TopicChanged(UUID topicId, String name, TopicConfig config) implements MetadataRecord {}
 
-    record PartitionsAdded(UUID topicId, List<PartitionState> states) implements MetadataRecord {}
+    /** Adds partitions with empty chains and the given {@link RemoteLog#reservedEndOffset}. */
+    record PartitionsAdded(
+            UUID topicId,
+            List<PartitionState> states,
+            @AddedField long reservedEndOffset) implements MetadataRecord {
+        /** Adds partitions that existed before a restore, so that their reservations are unknown. */
+        public PartitionsAdded(UUID topicId, List<PartitionState> states) {
+            this(topicId, states, RemoteLog.NO_RESERVATION);
+        }
+    }
 
     /** Removes a topic and queues all of its objects for deletion. */
     record TopicDeleted(UUID topicId) implements MetadataRecord {}

@@ -140,7 +140,6 @@ final class RemoteLogBuilder {
         endOffset = gap.endOffset();
         // The checkpoint may be among the lost records.
         supersededOffset = 0;
-        reservedEndOffset = RemoteLog.NO_RESERVATION;
     }
 
     void deleteAllObjects() {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.PartitionState;
@@ -31,6 +32,7 @@ public final class PartitionWriter {
     private final PartitionTiering tiering;
     private final PartitionLeader leader;
     private final AppendQueue appendQueue;
+    private final OffsetReserver offsetReserver;
 
     private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
     private final ArrayDeque<AppendOperation> awaitingSync = new ArrayDeque<>(0);
@@ -38,6 +40,7 @@ public final class PartitionWriter {
     private boolean tickRequested;
 
     public PartitionWriter(
+            Clock clock,
             EventLoop loop,
             ServedPartition partition,
             LocalLog log,
@@ -50,6 +53,8 @@ public final class PartitionWriter {
         this.tiering = tiering;
         this.leader = leader;
         this.appendQueue = appendQueue;
+        this.offsetReserver =
+                new OffsetReserver(clock, partition::getRemoteLog, leader::reserveOffsets, log.getEndOffset());
     }
 
     /** Appends the batch of {@code operation}, or finds its original if it is a retry; throws if it is refused. */
@@ -66,6 +71,13 @@ public final class PartitionWriter {
         int sizeBytes = batch.readableBytes();
         int delayMs = admitWrite(sizeBytes);
         long baseOffset = log.getEndOffset();
+        if (!offsetReserver.admitOffsets(
+                baseOffset + RecordBatches.getLastOffsetDelta(batch, batch.readerIndex()) + 1)) {
+            throw new RequestException(
+                    Errors.KAFKA_STORAGE_ERROR,
+                    "%s accepts no writes until the controllers reserve offsets above endOffset=%d"
+                            .formatted(partition, baseOffset));
+        }
         tiering.prepareAppend(sizeBytes);
         leader.appendBatch(batch);
         appendQueue.countAppend(sizeBytes, log.getEndOffset() - baseOffset);
@@ -177,10 +189,8 @@ public final class PartitionWriter {
                     "%s accepts no writes, because the cluster is stopping".formatted(partition));
         }
         int delayMs = tiering.getWriteDelayMs(leader.getDiskPressure(), sizeBytes);
-        // A batch has fewer than 2^31 records, so this keeps all of them below the ceiling.
-        boolean belowCeiling = log.getEndOffset() - partition.getRemoteLog().endOffset()
-                < PartitionState.OFFSET_CEILING_DISTANCE - Integer.MAX_VALUE;
-        if (delayMs == PartitionTiering.REFUSE_WRITE || !belowCeiling) {
+
+        if (delayMs == PartitionTiering.REFUSE_WRITE) {
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,
                     "%s accepts no writes until its upload backlog shrinks (backlogBytes=%d)"

@@ -41,13 +41,31 @@ final class DetachedSegments {
         }
     }
 
-    /** Commits the detached segments that continue the chain without a hole. */
-    void attachContiguousSegments(PartitionId partitionId) {
+    /** Commits the detached segments that continue the chain without a hole, and returns whether there was one. */
+    boolean attachContiguousSegments(PartitionId partitionId) {
+        long initialEndOffset = getRemoteLog(partitionId).endOffset();
         RemoteSegment next;
         while ((next = findNextSegment(getRemoteLog(partitionId))) != null
                 && next.startOffset() == getRemoteLog(partitionId).endOffset()) {
             commitSegment(partitionId, next);
         }
+        return getRemoteLog(partitionId).endOffset() > initialEndOffset;
+    }
+
+    /** Returns the exclusive end of the chain after {@link #attachAllSegments}. */
+    static long findEndOffset(RemoteLog log) {
+        return log.detachedSegments().stream()
+                .filter(RemoteSegment::hasFooter)
+                .mapToLong(RemoteSegment::endOffset)
+                .reduce(log.endOffset(), Math::max);
+    }
+
+    /** Returns up to where a recovery uploads a log that ends at {@code logEndOffset}: not into a longer detached segment. */
+    static long findUploadEndOffset(RemoteLog log, long logEndOffset) {
+        return log.detachedSegments().stream()
+                .filter(segment -> segment.hasFooter() && segment.endOffset() > logEndOffset)
+                .mapToLong(RemoteSegment::startOffset)
+                .reduce(logEndOffset, Math::min);
     }
 
     /** Commits every readable detached segment, and records the holes between them as gaps. Only a recovery may do this. */

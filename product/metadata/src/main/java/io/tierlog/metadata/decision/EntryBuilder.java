@@ -42,9 +42,10 @@ public final class EntryBuilder {
         elections = new Elections(entry, checks);
         brokers = new BrokerDecisions(entry, elections);
         replicaSets = new ReplicaSetDecisions(entry, elections);
-        recovery = new RecoveryDecisions(entry, elections, checks);
+
         uploads = new UploadDecisions(entry);
         detachedSegments = new DetachedSegments(entry, uploads);
+        recovery = new RecoveryDecisions(entry, elections, checks, detachedSegments);
         topics = new TopicDecisions(entry);
         access = new AccessDecisions(entry);
     }
@@ -180,7 +181,7 @@ public final class EntryBuilder {
                 return allocateProducerIds();
             }
             case ControllerRequest.RecoverPartition recover -> {
-                return recovery.recoverPartition(recover.partitionId());
+                return recovery.recoverPartition(recover.partitionId(), recover.abandonedBrokerIds());
             }
             case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
             case ControllerRequest.DescribeCopies describe -> {

@@ -1,5 +1,6 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
@@ -17,5 +18,13 @@ final class OffsetReservations {
         if (endOffset > Math.max(log.reservedEndOffset(), log.endOffset())) {
             entry.addRecord(new MetadataRecord.OffsetsReserved(request.partitionId(), endOffset));
         }
+    }
+
+    /** Returns the gap from {@code startOffset} to an offset that no leader of {@code log} has assigned. */
+    static OffsetRange planGap(RemoteLog log, long startOffset) {
+        long minCount = log.reservedEndOffset() == RemoteLog.NO_RESERVATION
+                ? PartitionState.OFFSET_CEILING_DISTANCE
+                : RemoteLog.MIN_RESERVED_OFFSET_COUNT;
+        return new OffsetRange(startOffset, Math.max(log.reservedEndOffset(), Math.addExact(startOffset, minCount)));
     }
 }

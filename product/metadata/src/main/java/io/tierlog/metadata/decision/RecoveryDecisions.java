@@ -6,15 +6,18 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataImage.UnpublishedGap;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.metadata.rpc.PartitionCopies.LogCopy;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -26,8 +29,11 @@ final class RecoveryDecisions {
     private final PendingEntry entry;
     private final Elections elections;
     private final CompletenessChecks checks;
+    private final DetachedSegments detachedSegments;
 
-    RecoveryDecisions(PendingEntry entry, Elections elections, CompletenessChecks checks) {
+    RecoveryDecisions(
+            PendingEntry entry, Elections elections, CompletenessChecks checks, DetachedSegments detachedSegments) {
+        this.detachedSegments = detachedSegments;
         this.entry = entry;
         this.elections = elections;
         this.checks = checks;
@@ -63,7 +69,7 @@ final class RecoveryDecisions {
                 removeIds(state.replicas(), runningReplicas));
     }
 
-    OffsetRange recoverPartition(PartitionId partitionId) {
+    OffsetRange recoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds) {
         Partition partition = entry.requirePartition(partitionId);
         UnpublishedGap unpublishedGap = entry.getImage().unpublishedGaps().get(partitionId);
         if (unpublishedGap != null) {
@@ -71,14 +77,25 @@ final class RecoveryDecisions {
         }
         PartitionCopies copies = describeCopies(partitionId);
         requireLostTail(partitionId, partition.state(), copies);
-        long startOffset = copies.getRecoverableEndOffset();
+        requireConfirmation(partitionId, abandonedBrokerIds);
+        RemoteLog log = partition.remoteLog();
+        long uploadEndOffset = DetachedSegments.findUploadEndOffset(log, copies.getRecoverableEndOffset());
         OffsetRange gap =
-                new OffsetRange(startOffset, Math.addExact(startOffset, PartitionState.OFFSET_CEILING_DISTANCE));
-        if (startOffset == copies.remoteEndOffset()) {
-            recordGap(partitionId, gap);
+                OffsetReservations.planGap(log, Math.max(uploadEndOffset, DetachedSegments.findEndOffset(log)));
+        if (uploadEndOffset == log.endOffset()) {
+            recordGap(partitionId, gap.endOffset());
             return gap;
         }
-        TailRecovery recovery = new TailRecovery(copies.copies().getFirst().brokerId(), gap);
+        if (detachedSegments.attachContiguousSegments(partitionId)) {
+            // Objects hold only committed records, unlike a log, so each log must be compared with them first.
+            entry.getInputs().logReports().removePartition(partitionId);
+            throw new RequestException(
+                    Errors.REPLICA_NOT_AVAILABLE,
+                    "Cannot recover partition %s yet: uploaded segments were added to its history, and the brokers must report their logs again; try again"
+                            .formatted(partitionId));
+        }
+        TailRecovery recovery = new TailRecovery(
+                copies.copies().getFirst().brokerId(), new OffsetRange(uploadEndOffset, gap.endOffset()));
         if (!recovery.equals(partition.state().recovery())
                 || !partition.state().isUploadingForRecovery(recovery.brokerId())) {
             PartitionChange change = new PartitionChange(partitionId, partition);
@@ -94,8 +111,7 @@ final class RecoveryDecisions {
         TailRecovery recovery = partition.state().recovery();
         long remoteEndOffset = partition.remoteLog().endOffset();
         if (recovery != null && remoteEndOffset >= recovery.gap().startOffset()) {
-            recordGap(
-                    partitionId, new OffsetRange(remoteEndOffset, recovery.gap().endOffset()));
+            recordGap(partitionId, recovery.gap().endOffset());
         }
     }
 
@@ -108,11 +124,37 @@ final class RecoveryDecisions {
         });
     }
 
-    private void recordGap(PartitionId partitionId, OffsetRange gap) {
-        entry.addRecord(new MetadataRecord.GapRecorded(partitionId, gap));
+    private void recordGap(PartitionId partitionId, long endOffset) {
+        detachedSegments.attachAllSegments(partitionId);
+        long startOffset = entry.requirePartition(partitionId).remoteLog().endOffset();
+        entry.addRecord(new MetadataRecord.GapRecorded(partitionId, new OffsetRange(startOffset, endOffset)));
+        entry.addRecord(
+                new MetadataRecord.OffsetsReserved(partitionId, endOffset + RemoteLog.MIN_RESERVED_OFFSET_COUNT));
         PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
         change.abandonTail();
         elections.completeChange(change);
+    }
+
+    /**
+     * A broker without a session may be cut off and still acknowledge writes. Each one counts, because a reassignment
+     * removes a fenced replica from the partition's state.
+     */
+    private void requireConfirmation(PartitionId partitionId, List<Integer> abandonedBrokerIds) {
+        MetadataImage image = entry.getImage();
+        List<Integer> absentBrokerIds = image.brokers().keySet().stream()
+                .filter(brokerId -> !image.isBrokerActive(brokerId))
+                .toList();
+        if (!abandonedBrokerIds.containsAll(absentBrokerIds)) {
+            throw new RequestException(
+                    Errors.BROKER_NOT_AVAILABLE,
+                    "Cannot recover partition %s: the brokers %s are unreachable, but not proven to be stopped. They may hold its records, and may still acknowledge writes, which no consumer would then receive. Start or reconnect them; or make sure that they are stopped, and add --without-brokers %s"
+                            .formatted(
+                                    partitionId,
+                                    absentBrokerIds,
+                                    absentBrokerIds.stream()
+                                            .map(String::valueOf)
+                                            .collect(Collectors.joining(","))));
+        }
     }
 
     private void requireLostTail(PartitionId partitionId, PartitionState state, PartitionCopies copies) {

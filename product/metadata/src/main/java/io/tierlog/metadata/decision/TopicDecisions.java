@@ -11,6 +11,7 @@ import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.TopicPolicy;
@@ -75,7 +76,7 @@ final class TopicDecisions {
         UUID topicId = createTopicId();
         if (!request.validateOnly()) {
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, request.name(), config));
-            entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, states));
+            entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, states, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
             updateLoad(states);
         }
         return new CreatedTopic(topicId, partitionCount, replicationFactor, config.explicitSettings());
@@ -104,7 +105,8 @@ final class TopicDecisions {
                 topic.getReplicationFactor(),
                 request.assignments());
         if (!request.validateOnly()) {
-            entry.addRecord(new MetadataRecord.PartitionsAdded(topic.topicId(), states));
+            entry.addRecord(
+                    new MetadataRecord.PartitionsAdded(topic.topicId(), states, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
             updateLoad(states);
         }
     }

@@ -175,8 +175,15 @@ public sealed interface ControllerRequest<R> {
      * Resumes a read-only partition above every offset that it may have assigned, and returns the skipped offsets. The
      * longest reported log is uploaded first, and until then a repetition chooses again. The election follows once a
      * snapshot with the gap is in the bucket; until then, a repetition returns the same gap.
+     * It is refused unless every broker is active or among {@code abandonedBrokerIds}.
      */
-    record RecoverPartition(PartitionId partitionId) implements ControllerRequest<OffsetRange> {}
+    record RecoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds)
+            implements ControllerRequest<OffsetRange> {
+        /** Creates a request that gives up no broker. */
+        public RecoverPartition(PartitionId partitionId) {
+            this(partitionId, List.of());
+        }
+    }
 
     /** Excludes a broker from new assignments, or includes it again. It moves no replica. */
     record SetBrokerDrained(int brokerId, boolean drained) implements ControllerRequest<Done> {}

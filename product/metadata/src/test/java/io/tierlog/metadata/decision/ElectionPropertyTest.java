@@ -214,12 +214,16 @@ class ElectionPropertyTest {
             for (int brokerId : getState().replicas()) {
                 reportLog(brokerId);
             }
-            sendOptionalRequest(new RecoverPartition(partition)).ifPresent(gap -> {
-                if (getState().recovery() != null) {
-                    uploadRecoveredLog(getLog(getState().leaderId()));
-                }
-                committedRecords.subMap(gap.startOffset(), gap.endOffset()).clear();
-            });
+            sendOptionalRequest(new RecoverPartition(
+                            partition, List.copyOf(cluster.image.brokers().keySet())))
+                    .ifPresent(gap -> {
+                        if (getState().recovery() != null) {
+                            uploadRecoveredLog(getLog(getState().leaderId()));
+                        }
+                        committedRecords
+                                .subMap(gap.startOffset(), gap.endOffset())
+                                .clear();
+                    });
         }
 
         private void uploadRecoveredLog(ModelLog log) {

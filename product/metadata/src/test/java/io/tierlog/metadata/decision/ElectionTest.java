@@ -165,7 +165,7 @@ class ElectionTest {
         cluster.reportEmptyLogs(partition, 1, 2, 3);
         OffsetRange gap = cluster.sendRequest(new RecoverPartition(partition));
         long gapIndex = cluster.image.position().index();
-        assertThat(gap).isEqualTo(new OffsetRange(100, 100 + (1L << 40)));
+        assertThat(gap).isEqualTo(new OffsetRange(100, 100 + (1L << 24)));
         assertThat(cluster.sendRequest(new RecoverPartition(partition))).isEqualTo(gap);
 
         cluster.restartBrokers(1, 2, 3);

@@ -158,7 +158,8 @@ class SurvivingCopiesTest {
     }
 
     private OffsetRange recoverPartition() {
-        return cluster.sendRequest(new ControllerRequest.RecoverPartition(partition));
+        return cluster.sendRequest(new ControllerRequest.RecoverPartition(
+                partition, List.copyOf(cluster.image.brokers().keySet())));
     }
 
     private void restoreSnapshot(MetadataImage snapshot, Map<PartitionId, List<RemoteSegment>> foundSegments) {

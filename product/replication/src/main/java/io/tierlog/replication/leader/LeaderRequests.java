@@ -59,4 +59,8 @@ final class LeaderRequests {
     void withdrawReplica(PartitionId partitionId, int leaderEpoch, int brokerId) {
         controller.sendRequest(new ControllerRequest.WithdrawReplica(partitionId, leaderEpoch, brokerId));
     }
+
+    void reserveOffsets(PartitionId partitionId, int leaderEpoch, long endOffset) {
+        controller.sendRequest(new ControllerRequest.ReserveOffsets(partitionId, leaderEpoch, endOffset));
+    }
 }

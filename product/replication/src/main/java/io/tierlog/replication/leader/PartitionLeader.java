@@ -199,6 +199,11 @@ public final class PartitionLeader implements Leadership {
         failConfirmations(Errors.NOT_LEADER_OR_FOLLOWER, "The leadership has ended");
     }
 
+    /** Asks the controller to reserve the offsets below {@code endOffset}. */
+    public void reserveOffsets(long endOffset) {
+        requests.reserveOffsets(log.getPartitionId(), leaderEpoch, endOffset);
+    }
+
     /** Applies later metadata of this leader epoch. */
     public void updateMetadata(Topic newTopic, Partition partition) {
         topic = newTopic;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.common.config.NodeConfig;
-import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.server.BrokerProcess;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.OperatorRequest;
@@ -207,7 +207,7 @@ class ReplicaOperationsTest {
                 .get("gapEndOffset")
                 .asLong();
 
-        assertThat(gapEndOffset).isEqualTo(VALUES.size() + PartitionState.OFFSET_CEILING_DISTANCE);
+        assertThat(gapEndOffset).isEqualTo(VALUES.size() + RemoteLog.MIN_RESERVED_OFFSET_COUNT);
         assertThat(clients.produceValues(PARTITION, List.of("resumed"))).containsExactly(gapEndOffset);
         assertThat(clients.readValues(PARTITION))
                 .isEqualTo(Stream.concat(VALUES.stream(), Stream.of("resumed")).toList());
@@ -245,7 +245,7 @@ class ReplicaOperationsTest {
                 .containsExactly(PARTITION.topic(), PARTITION.topic());
         for (TopicPartition partition : partitions) {
             assertThat(clients.produceValues(partition, List.of("resumed")))
-                    .containsExactly(PartitionState.OFFSET_CEILING_DISTANCE);
+                    .containsExactly(RemoteLog.MIN_RESERVED_OFFSET_COUNT);
         }
     }
 

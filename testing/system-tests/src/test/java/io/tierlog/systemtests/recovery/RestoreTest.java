@@ -7,7 +7,6 @@ import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.common.Metrics;
 import io.tierlog.controller.bucket.BucketConfig;
 import io.tierlog.controller.bucket.MetadataBucket;
-import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.operator.OperatorRequest;
@@ -142,7 +141,7 @@ class RestoreTest {
     }
 
     @Test
-    void neverAdoptsADamagedSegment() throws Exception {
+    void keepsADamagedSegmentInTheChainAndReportsIt() throws Exception {
         List<String> keys = RecoveryData.listSegmentKeys(cluster);
         cluster.eraseNodes();
         String damagedKey = keys.get(keys.size() - 2);
@@ -151,16 +150,14 @@ class RestoreTest {
                 .requireSuccess()
                 .parseJson();
         cluster.startNodes();
-        if (report.get("damageByKey").has(damagedKey)) {
-            Conditions.waitUntil(
-                    "the partition is read-only",
-                    () -> clients.describePartition(PARTITION).readOnly());
-            assertThat(clients.describePartition(PARTITION).remoteEndOffset())
-                    .isEqualTo(ObjectKeys.parseKey(damagedKey).upload().startOffset());
-            assertThat(report.get("unreachableSegmentCount").asInt()).isEqualTo(1);
-        } else {
-            // A periodic snapshot had recorded the segment before the disaster.
-            assertThat(cluster.runCommand("verify").requireExitCode(1).stdout()).contains(damagedKey);
-        }
+
+        // The report names the object unless a periodic snapshot had recorded it before the disaster.
+        assertThat(report.get("damageByKey").fieldNames()).toIterable().isSubsetOf(damagedKey);
+        assertThat(report.get("unreachableSegmentCount").asInt()).isZero();
+        Conditions.waitUntil(
+                "the partition is read-only",
+                () -> clients.describePartition(PARTITION).readOnly());
+        assertThat(clients.describePartition(PARTITION).remoteEndOffset()).isEqualTo(4000);
+        assertThat(cluster.runCommand("verify").requireExitCode(1).stdout()).contains(damagedKey);
     }
 }
