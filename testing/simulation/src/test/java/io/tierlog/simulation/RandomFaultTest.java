@@ -11,7 +11,9 @@ class RandomFaultTest {
 
     @Test
     void keepsTheInvariantsUnderRandomFaults() {
-        assertThat(SeedBatch.runSeeds(0, SEED_COUNT, 3, FaultSelection.DEFAULT)).isEmpty();
+        SeedBatch.Result result = SeedBatch.runSeeds(0, SEED_COUNT, 3, FaultSelection.DEFAULT);
+        assertThat(result.failures()).isEmpty();
+        assertThat(result.limits()).hasSizeLessThanOrEqualTo(1 + SEED_COUNT / 100);
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** What the replicas of one partition have committed and when, read from their high watermarks after every event. */
@@ -85,6 +86,21 @@ public final class CommitHistory {
     boolean isCommitted(long offset, int epoch) {
         Map.Entry<Long, Integer> entry = epochsByStartOffset.floorEntry(offset);
         return offset < endOffset && entry != null && entry.getValue() == epoch;
+    }
+
+    /** Returns the first offset of {@code offsets} at which another epoch than {@code epoch} has committed, or -1. */
+    long findOtherEpoch(OffsetRange offsets, int epoch) {
+        for (long offset = offsets.startOffset(); offset < Math.min(offsets.endOffset(), endOffset); offset++) {
+            if (!isCommitted(offset, epoch)) {
+                return offset;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the epoch of the committed record at {@code offset}. */
+    int getEpoch(long offset) {
+        return Objects.requireNonNull(epochsByStartOffset.floorEntry(offset)).getValue();
     }
 
     /** Returns when the record at {@code offset} was committed, or {@link Long#MAX_VALUE} if it is not. */

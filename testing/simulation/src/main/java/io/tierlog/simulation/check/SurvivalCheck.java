@@ -2,7 +2,9 @@ package io.tierlog.simulation.check;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulation.check.StoredRecords.StoredRecord;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -101,6 +103,38 @@ public final class SurvivalCheck {
         addSkippedCopies(partitionId, new OffsetRange(gap.startOffset(), survivingEndOffset));
         firstLostOffsets.remove(partitionId);
         lossCounts.merge(partitionId, 1, Integer::sum);
+    }
+
+    /** Checks that a new remote segment has the committed records; {@code previousImage} precedes its commit. */
+    public void checkSegment(PartitionId partitionId, RemoteSegment segment, MetadataImage previousImage) {
+        CommitHistory commits = getCommits(partitionId);
+        long offset = commits.findOtherEpoch(
+                new OffsetRange(segment.startOffset(), segment.endOffset()), segment.dataEpoch());
+        if (offset < 0) {
+            return;
+        }
+        if ((offset >= getSurvivingEndOffset(partitionId) || confirmedPartitions.contains(partitionId))
+                && commits.getEpoch(offset)
+                        > previousImage
+                                .getCommittedLog(partitionId)
+                                .getEndPosition()
+                                .epoch()) {
+            throw new DocumentedLimitException(DocumentedLimitException.Limit.UNREPORTED_EPOCH);
+        }
+        throw new AssertionError(
+                "One record per offset: epoch=%d committed offset=%d, but the chain has %s (partition=%s)"
+                        .formatted(commits.getEpoch(offset), offset, segment, partitionId));
+    }
+
+    /** Checks a partition that is created again after a restore has omitted it. */
+    public void checkRecreation(PartitionId partitionId) {
+        if (getSurvivingEndOffset(partitionId) > 0) {
+            throw new AssertionError(
+                    "A surviving copy was given up: partition=%s is created again, but the records below offset=%d have a copy"
+                            .formatted(partitionId, getSurvivingEndOffset(partitionId)));
+        } else if (getCommits(partitionId).getEndOffset() > 0) {
+            throw new DocumentedLimitException(DocumentedLimitException.Limit.UNKNOWN_PARTITION);
+        }
     }
 
     /** Records offsets inside a gap whose records must stay on a disk. */

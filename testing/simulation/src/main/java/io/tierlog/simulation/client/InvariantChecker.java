@@ -38,6 +38,7 @@ public final class InvariantChecker {
         private final PartitionHistory history;
         private final CommitHistory commits = new CommitHistory();
         private long checkedOffset;
+        private boolean restored;
         private @Nullable Partition partition;
         private @Nullable TopicConfig config;
 
@@ -103,6 +104,7 @@ public final class InvariantChecker {
     public void acceptRestore() {
         for (Observation observation : observations.values()) {
             observation.partition = null;
+            observation.restored = true;
             observation.history.resetEarliestOffset();
         }
     }
@@ -141,8 +143,6 @@ public final class InvariantChecker {
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     private void checkInvariants() {
         MetadataImage image = cluster.getImage();
-        boolean isNewImage = image != checkedImage;
-        checkedImage = image;
         for (Observation observation : observations.values()) {
             Partition partition = image.getPartition(observation.history.getPartitionId());
             if (partition == null) {
@@ -151,7 +151,7 @@ public final class InvariantChecker {
             checkReplicas(observation, partition);
             Partition previous = observation.partition;
             if (partition != previous) {
-                recordGaps(observation, partition.remoteLog());
+                checkSurvival(observation, partition);
             }
             if (partition != previous || observation.commits.getEndOffset() != observation.checkedOffset) {
                 checkDurability(observation, partition);
@@ -172,10 +172,26 @@ public final class InvariantChecker {
                         partition.state());
             }
             observation.partition = partition;
-            if (isNewImage) {
+            if (image != checkedImage) {
                 observation.config = getConfig(observation);
             }
         }
+        checkedImage = image;
+    }
+
+    private void checkSurvival(Observation observation, Partition partition) {
+        PartitionId partitionId = observation.history.getPartitionId();
+        Partition previous = observation.partition;
+        if (previous == null && observation.restored && partition.state().hasWritableLeader()) {
+            survivalCheck.checkRecreation(partitionId);
+        }
+        for (RemoteSegment segment : partition.remoteLog().segments()) {
+            if (previous != null
+                    && segment.startOffset() >= previous.remoteLog().endOffset()) {
+                survivalCheck.checkSegment(partitionId, segment, checkedImage);
+            }
+        }
+        recordGaps(observation, partition.remoteLog());
     }
 
     private void recordGaps(Observation observation, RemoteLog remoteLog) {

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One broker machine, and the production broker that runs on it. */
@@ -35,6 +37,7 @@ public final class SimulatedBroker {
     private @Nullable Broker broker;
     private @Nullable GroupCoordinator coordinator;
     private int shardCount;
+    private boolean hasInaccessiblePaths;
 
     SimulatedBroker(Simulation simulation, int brokerId, List<Endpoint> controllers) {
         this.simulation = simulation;
@@ -69,6 +72,21 @@ public final class SimulatedBroker {
         producerExpiration = expiration;
     }
 
+    /** Makes the opens of matching paths fail, which may end the process or refuse its start; null ends that. */
+    public void setInaccessiblePaths(@Nullable Predicate<Path> isInaccessible) {
+        hasInaccessiblePaths = isInaccessible != null;
+        node.getDisk().setInaccessiblePaths(isInaccessible == null ? _ -> false : isInaccessible);
+        if (hasInaccessiblePaths) {
+            allowIoFailures();
+        }
+    }
+
+    /** Lets an {@link IOException} end the current process without failing the simulation. */
+    public void allowIoFailures() {
+        node.allowFatalErrors(error ->
+                Stream.iterate(error, Objects::nonNull, Throwable::getCause).anyMatch(IOException.class::isInstance));
+    }
+
     /** Starts the broker unless it runs. The shard count varies from start to start. */
     public void startBroker() {
         if (node.isRunning()) {
@@ -77,6 +95,9 @@ public final class SimulatedBroker {
         node.getDisk().cancelScheduledCrash();
         node.getDisk().setSyncsFailing(false);
         node.allowFatalErrors(error -> false);
+        if (hasInaccessiblePaths) {
+            allowIoFailures();
+        }
         NodeEnvironment environment = node.start();
         shardCount = shardCount == 0 || simulation.getRandom().nextInt(4) == 0
                 ? 1 + simulation.getRandom().nextInt(2)
@@ -105,7 +126,11 @@ public final class SimulatedBroker {
                     .thenRun(() -> coordinator = OffsetsTopicAccess.startCoordinator(
                             environment, CoordinatorConfig.createTiny(), brokerId, started.getLogServices()));
         } catch (IOException e) {
-            throw new AssertionError("brokerId=%d cannot start (seed=%d)".formatted(brokerId, simulation.getSeed()), e);
+            if (!hasInaccessiblePaths) {
+                throw new AssertionError(
+                        "brokerId=%d cannot start (seed=%d)".formatted(brokerId, simulation.getSeed()), e);
+            }
+            node.crash();
         }
     }
 

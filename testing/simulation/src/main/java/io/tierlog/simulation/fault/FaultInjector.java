@@ -13,16 +13,13 @@ import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,6 +137,8 @@ public final class FaultInjector {
             case DAMAGED_FILE ->
                 timer.applyTemporarily(() -> diskFaults.damageFileOfStoppedBroker(broker), broker::startBroker);
             case FAILED_SYNC -> failSyncs(broker);
+            case INACCESSIBLE_FILES ->
+                makeFilesInaccessible(random.nextBoolean() ? List.of(broker) : cluster.getBrokers());
             case ISOLATION -> timer.runLater(linkFaults.blockBothWays(List.of(node), simulation.getNodes()));
             case PARTITION -> timer.runLater(linkFaults.blockBothWays(List.of(node), List.of(otherNode)));
             case ONE_WAY_PARTITION ->
@@ -225,11 +224,26 @@ public final class FaultInjector {
         }
     }
 
+    private void makeFilesInaccessible(List<SimulatedBroker> brokers) {
+        String suffix = cluster.chooseElement(List.of("", "checkpoint", ".wal", ".log", ".metadata"));
+        boolean restarts = random.nextBoolean();
+        for (SimulatedBroker broker : brokers) {
+            broker.setInaccessiblePaths(path -> path.toString().endsWith(suffix));
+            if (restarts) {
+                broker.getNode().crash();
+                broker.startBroker();
+            }
+            timer.runLater(() -> {
+                broker.setInaccessiblePaths(null);
+                broker.startBroker();
+            });
+        }
+    }
+
     private void failSyncs(SimulatedBroker broker) {
         SimulatedNode node = broker.getNode();
         if (broker.findReadyBroker() != null) {
-            node.allowFatalErrors(error -> Stream.iterate(error, Objects::nonNull, Throwable::getCause)
-                    .anyMatch(IOException.class::isInstance));
+            broker.allowIoFailures();
             timer.applyTemporarily(() -> node.getDisk().setSyncsFailing(true), () -> {
                 node.getDisk().setSyncsFailing(false);
                 broker.startBroker();

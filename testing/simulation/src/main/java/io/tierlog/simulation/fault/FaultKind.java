@@ -15,6 +15,8 @@ public enum FaultKind {
     DAMAGED_SEGMENT,
     DAMAGED_FILE,
     FAILED_SYNC,
+    /** Some files cannot be opened, on one broker or on all, often across a restart. That is no damage. */
+    INACCESSIBLE_FILES,
     ISOLATION,
     PARTITION,
     ONE_WAY_PARTITION,
