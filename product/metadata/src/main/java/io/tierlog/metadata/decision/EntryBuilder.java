@@ -217,6 +217,8 @@ public final class EntryBuilder {
                 RetentionCheck.requireExpired(entry, expiry);
                 uploads.advanceLogStart(expiry.advance());
             }
+            case ControllerRequest.SkipUploads skip -> uploads.skipUploads(skip);
+            case ControllerRequest.SupersedeRecords supersede -> uploads.supersedeRecords(supersede);
             case ControllerRequest.CreatePartitions create -> topics.createPartitions(create);
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(alter);
             case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(delete.topicId());

@@ -10,6 +10,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
 import java.util.List;
 import java.util.UUID;
@@ -182,6 +183,31 @@ final class UploadDecisions {
         if (offset > log.logStartOffset() || updatesExpiredBytes) {
             entry.addRecord(
                     new MetadataRecord.LogStartAdvanced(request.partitionId(), offset, request.expiredPageBytes()));
+        }
+    }
+
+    void skipUploads(ControllerRequest.SkipUploads request) {
+        RemoteLog log = entry.requireWritableLeader(request.partitionId(), request.leaderEpoch())
+                .remoteLog();
+        long endOffset = request.end().endOffset();
+        if (request.startOffset() != log.endOffset()
+                || endOffset <= log.endOffset()
+                || request.end().epoch() > request.leaderEpoch()
+                || endOffset > (request.evicted() ? log.computeOffsetCeiling() : log.getObsoleteEndOffset())) {
+            throw createError("%s does not fit remoteEndOffset=%d and obsoleteEndOffset=%d"
+                    .formatted(request, log.endOffset(), log.getObsoleteEndOffset()));
+        }
+        entry.addRecord(new MetadataRecord.UploadsSkipped(request.partitionId(), request.end()));
+    }
+
+    void supersedeRecords(ControllerRequest.SupersedeRecords request) {
+        RemoteLog log = entry.requireWritableLeader(request.partitionId(), request.leaderEpoch())
+                .remoteLog();
+        if (!entry.requireTopic(request.partitionId().topicId()).getPolicy().internal()) {
+            throw createError("Partition %s has no checkpoints".formatted(request.partitionId()));
+        }
+        if (request.offset() > log.supersededOffset()) {
+            entry.addRecord(new MetadataRecord.RecordsSuperseded(request.partitionId(), request.offset()));
         }
     }
 

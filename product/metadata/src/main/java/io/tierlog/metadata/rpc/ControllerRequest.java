@@ -138,6 +138,16 @@ public sealed interface ControllerRequest<R> {
     record ExpireSegments(AdvanceLogStart advance, long lastCommitTimeMs, long backlogStartOffset, long backlogBytes)
             implements ControllerRequest<Done> {}
 
+    /**
+     * Moves the remote end offset from {@code startOffset} to the segment boundary {@code end} without uploads. The records
+     * must be deleted or superseded, unless the leader has {@code evicted} them before a restore.
+     */
+    record SkipUploads(PartitionId partitionId, int leaderEpoch, long startOffset, LogPosition end, boolean evicted)
+            implements ControllerRequest<Done> {}
+
+    /** Records that a committed checkpoint of the offsets topic starts at {@code offset}. */
+    record SupersedeRecords(PartitionId partitionId, int leaderEpoch, long offset) implements ControllerRequest<Done> {}
+
     record AllocateProducerIds() implements ControllerRequest<ProducerIdBlock> {}
 
     /** Creates a topic. A count or factor of -1 selects the default; {@code assignments} is empty unless explicit. */
