@@ -19,6 +19,7 @@ No alternative below was built, so none has a measured gain of its own.
 - **An incomplete frame gets a private buffer that the socket is read into.** Allocating the announced size would let six
   bytes reserve 64 MiB. The buffer is at most 16 times the bytes received or twice the previous frame, so a bulk producer gets
   the exact size at once. It has 256 spare bytes: a read that does not fill its buffer tells Netty not to read again.
+- Large frames now reserve their memory as [slow-clients.md](slow-clients.md) describes, which also replaces the eviction rule.
 - **The request budget gates reading, not starting.** A frame that is already in memory always starts, since waiting would
   free nothing and could deadlock. Only Produce requests in flight are charged, because a fetch waits as long as its client likes.
 - **Produce has a hand-written codec.** The generated classes allocate 1.7 KB per request and do not expose the position

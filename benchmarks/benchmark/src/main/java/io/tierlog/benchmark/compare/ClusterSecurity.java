@@ -4,6 +4,7 @@ import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.config.SecurityConfig;
 import io.tierlog.runtime.security.ClientSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -21,20 +22,23 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
 
-/** TLS and authentication on every port of one Tierlog cluster, and a SCRAM user to which ACLs apply. */
+/** TLS and authentication on every port of a Tierlog cluster or on the client port of Kafka, and a SCRAM user. */
 final class ClusterSecurity {
     private static final String USER_NAME = "benchmark";
     private static final int ITERATION_COUNT = 4096;
 
     private final String secret = UUID.randomUUID().toString();
+    private final String password = UUID.randomUUID().toString();
     private final TestAuthority authority;
+    private final SecurityConfig.TlsFiles files;
     private final Map<String, String> nodeSettings;
 
     /** Writes the cluster secret and the certificates into {@code directory}. */
     ClusterSecurity(Path directory) throws IOException {
         authority = new TestAuthority(directory);
-        SecurityConfig.TlsFiles files = authority.issueCertificate("node");
+        files = authority.issueCertificate("node");
         nodeSettings = Map.of(
                 "cluster.secret.file",
                 authority.replaceFile("secret", secret).toString(),
@@ -50,9 +54,32 @@ final class ClusterSecurity {
         return nodeSettings;
     }
 
-    /** Creates the user in the running cluster, allows it everything on topics, and returns its client settings. */
-    Map<String, String> createUser(String bootstrapServers) throws IOException, InterruptedException {
-        String password = UUID.randomUUID().toString();
+    /** Returns the settings of a Kafka broker whose listener {@code SASL_SSL} accepts the user. */
+    Map<String, String> createKafkaSettings() throws IOException {
+        return Map.of(
+                "ssl.keystore.type",
+                "PEM",
+                "ssl.keystore.certificate.chain",
+                Files.readString(files.certificateFile()),
+                "ssl.keystore.key",
+                Files.readString(files.keyFile()),
+                "sasl.enabled.mechanisms",
+                "SCRAM-SHA-512",
+                "listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config",
+                ScramLoginModule.class.getName() + " required;");
+    }
+
+    /** Returns the options with which Kafka's storage tool creates the user. */
+    List<String> getKafkaFormatOptions() {
+        return List.of("--add-scram", "SCRAM-SHA-512=[name=%s,password=%s]".formatted(USER_NAME, password));
+    }
+
+    Map<String, String> getUserSettings() {
+        return createClientSettings(USER_NAME, password);
+    }
+
+    /** Creates the user in a running Tierlog cluster, and allows it everything on topics. */
+    void createUser(String bootstrapServers) throws IOException, InterruptedException {
         Map<String, Object> settings = new HashMap<>(
                 createClientSettings(ClusterSecret.NODE_USER_NAME, new ClusterSecret(secret).deriveNodePassword()));
         settings.put("bootstrap.servers", bootstrapServers);
@@ -73,7 +100,6 @@ final class ClusterSecurity {
         } catch (ExecutionException e) {
             throw new IOException("Cannot create user=%s: %s".formatted(USER_NAME, e.getCause()), e);
         }
-        return createClientSettings(USER_NAME, password);
     }
 
     private Map<String, String> createClientSettings(String userName, String password) {

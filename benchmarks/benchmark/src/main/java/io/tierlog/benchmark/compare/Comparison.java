@@ -1,6 +1,7 @@
 package io.tierlog.benchmark.compare;
 
 import io.tierlog.benchmark.load.LoadConfig;
+import io.tierlog.benchmark.load.Workload;
 import io.tierlog.benchmark.replay.ReplayConfig;
 import io.tierlog.benchmark.run.MethodConfig;
 import io.tierlog.benchmark.run.RunResult;
@@ -57,8 +58,8 @@ public final class Comparison {
             throw new IllegalArgumentException("--system-rate names %s, but the systems are %s"
                     .formatted(config.systemRates.keySet(), systemDirectories.keySet()));
         }
-        if (config.tlsSystems.contains(KAFKA) || !systemDirectories.keySet().containsAll(config.tlsSystems)) {
-            throw new IllegalArgumentException("--tls-systems=%s must name only Tierlog systems of %s"
+        if (!systemDirectories.keySet().containsAll(config.tlsSystems)) {
+            throw new IllegalArgumentException("--tls-systems=%s must name only systems of %s"
                     .formatted(config.tlsSystems, systemDirectories.keySet()));
         }
         if (fault != ClusterFault.NONE
@@ -150,7 +151,7 @@ public final class Comparison {
         try (Workspace workspace = new Workspace(directory, config.storeDirectory, logDirectory)) {
             BenchmarkStore store =
                     BenchmarkStore.start(workspace, minioProgram, layout.supportCpus(), config.storeLatencyMs);
-            ClusterSecurity security = config.tlsSystems.contains(name)
+            ClusterSecurity security = config.tlsSystems.contains(name) || load.getWorkload() == Workload.DEVICES
                     ? new ClusterSecurity(workspace.dataDirectory.resolve("certificates"))
                     : null;
             Map<String, String> tierlogSettings = new LinkedHashMap<>(config.tierlogSettings);
@@ -158,13 +159,16 @@ public final class Comparison {
                 tierlogSettings.putAll(security.getNodeSettings());
             }
             Cluster cluster = name.equals(KAFKA)
-                    ? KafkaCluster.start(workspace, layout, store, systemDirectory, config.kafkaSettings)
+                    ? KafkaCluster.start(workspace, layout, store, systemDirectory, security, config.kafkaSettings)
                     : TierlogCluster.start(
                             workspace, layout, store, systemDirectory.resolve("tierlog"), tierlogSettings);
             load.setBootstrapServers(IntStream.range(0, CpuLayout.BROKER_COUNT)
                     .mapToObj(index -> "127.0.0.1:" + (workspace.basePort + index))
                     .collect(Collectors.joining(",")));
-            load.setSecurityProperties(security == null ? Map.of() : security.createUser(load.getBootstrapServers()));
+            if (security != null && !name.equals(KAFKA)) {
+                security.createUser(load.getBootstrapServers());
+            }
+            load.setSecurityProperties(security == null ? Map.of() : security.getUserSettings());
             LOG.info("bootstrapServers={}, brokerPids={}", load.getBootstrapServers(), cluster.getBrokers());
             try (ClusterObserver observer =
                     new ClusterObserver(workspace, layout, cluster, store, load, replay, config)) {

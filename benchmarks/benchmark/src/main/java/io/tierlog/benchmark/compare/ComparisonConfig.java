@@ -25,7 +25,8 @@ public final class ComparisonConfig {
             names = "--tls-systems",
             split = ",",
             paramLabel = "SYSTEM",
-            description = "The Tierlog systems that run with TLS on every port, SCRAM and ACLs.")
+            description =
+                    "The systems that run with TLS and SCRAM: Tierlog on every port and with ACLs, Kafka on its client port. The devices workload secures all.")
     List<String> tlsSystems = new ArrayList<>();
 
     @Option(names = "--repeats", description = "Alternating runs of each system. Default: ${DEFAULT-VALUE}.")

@@ -16,11 +16,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** Apache Kafka in KRaft mode with tiered storage, tuned as {@code docs/benchmarks.md} describes. */
 final class KafkaCluster implements Cluster {
     /** Kafka's brokers and controllers share one range of node ids, and one range of ports here. */
     private static final int CONTROLLER_ID_BASE = 100;
+
+    /** A secured broker replicates without TLS, on a port of its own. */
+    private static final int REPLICATION_PORT_OFFSET = 50;
 
     /** The parallel collector carries more load on 2 CPUs than G1; see journal/load-generator.md. */
     private static final List<String> BROKER_JVM_OPTIONS = List.of(
@@ -41,11 +45,14 @@ final class KafkaCluster implements Cluster {
 
     private final Workspace workspace;
     private final CpuLayout layout;
+    private final @Nullable ClusterSecurity security;
     private final String classPath;
     private final String clusterId = Uuid.randomUuid().toString();
     private final NavigableMap<Integer, ProcessHandle> nodes = new ConcurrentSkipListMap<>();
 
-    private KafkaCluster(Workspace workspace, CpuLayout layout, Path peerDirectory) throws IOException {
+    private KafkaCluster(Workspace workspace, CpuLayout layout, Path peerDirectory, @Nullable ClusterSecurity security)
+            throws IOException {
+        this.security = security;
         this.workspace = workspace;
         this.layout = layout;
         classPath = peerDirectory.resolve("target/classes")
@@ -59,9 +66,10 @@ final class KafkaCluster implements Cluster {
             CpuLayout layout,
             BenchmarkStore store,
             Path peerDirectory,
+            @Nullable ClusterSecurity security,
             Map<String, String> overrides)
             throws IOException, InterruptedException {
-        KafkaCluster cluster = new KafkaCluster(workspace, layout, peerDirectory);
+        KafkaCluster cluster = new KafkaCluster(workspace, layout, peerDirectory, security);
         List<Integer> nodeIds = IntStream.concat(listControllerIds(), IntStream.rangeClosed(1, CpuLayout.BROKER_COUNT))
                 .boxed()
                 .toList();
@@ -93,20 +101,21 @@ final class KafkaCluster implements Cluster {
             if (Files.exists(getDataDirectory(nodeId))) {
                 continue;
             }
-            formatters.add(workspace.startProcess(
+            List<String> command = new ArrayList<>(List.of(
+                    Workspace.JAVA,
+                    "-XX:TieredStopAtLevel=1",
+                    "-cp",
+                    classPath,
+                    "kafka.tools.StorageTool",
                     "format",
-                    layout.generatorCpus(),
-                    List.of(
-                            Workspace.JAVA,
-                            "-XX:TieredStopAtLevel=1",
-                            "-cp",
-                            classPath,
-                            "kafka.tools.StorageTool",
-                            "format",
-                            "--cluster-id",
-                            clusterId,
-                            "--config",
-                            getConfigFile(nodeId).toString())));
+                    "--cluster-id",
+                    clusterId,
+                    "--config",
+                    getConfigFile(nodeId).toString()));
+            if (security != null) {
+                command.addAll(security.getKafkaFormatOptions());
+            }
+            formatters.add(workspace.startProcess("format", layout.generatorCpus(), command));
         }
         for (Process formatter : formatters) {
             workspace.waitForSuccess("format", formatter);
@@ -157,6 +166,15 @@ final class KafkaCluster implements Cluster {
             config.setProperty("num.io.threads", cpuCount);
             config.setProperty("rsm.config.endpoint", store.endpoint().toString());
             config.setProperty("rsm.config.bucket", BenchmarkStore.BUCKET);
+            if (security != null) {
+                config.setProperty(
+                        "listeners",
+                        "SASL_SSL://127.0.0.1:%d,PLAINTEXT://127.0.0.1:%d"
+                                .formatted(getPort(nodeId), getPort(nodeId) + REPLICATION_PORT_OFFSET));
+                config.setProperty(
+                        "listener.security.protocol.map", "SASL_SSL:SASL_SSL,PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT");
+                security.createKafkaSettings().forEach(config::setProperty);
+            }
         }
         overrides.forEach(config::setProperty);
         try (Writer writer = Files.newBufferedWriter(getConfigFile(nodeId))) {

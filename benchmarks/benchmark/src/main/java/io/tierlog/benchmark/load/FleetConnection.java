@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.tierlog.benchmark.records.RecordFormat;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.io.IOException;
@@ -142,9 +141,7 @@ final class FleetConnection {
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel created) {
-                        created.pipeline()
-                                .addLast(new LengthFieldBasedFrameDecoder(
-                                        FleetProtocol.MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
+                        created.pipeline().addLast(FleetProtocol.createFrameDecoder());
                         shard.security.secureChannel(created, Objects.requireNonNull(address));
                         created.pipeline().addLast(new ResponseHandler());
                     }

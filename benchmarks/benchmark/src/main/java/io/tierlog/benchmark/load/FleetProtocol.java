@@ -2,6 +2,8 @@ package io.tierlog.benchmark.load;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -24,6 +26,11 @@ final class FleetProtocol {
     private static final String CLIENT_ID = "fleet";
 
     private FleetProtocol() {}
+
+    /** Returns a handler that passes on each response without its length prefix. */
+    static ChannelHandler createFrameDecoder() {
+        return new LengthFieldBasedFrameDecoder(MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    }
 
     /** Returns a frame with its length prefix. The caller releases it. */
     static ByteBuf encodeRequest(ByteBufAllocator allocator, ApiMessage request, short version, int correlationId) {

@@ -15,6 +15,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -105,6 +106,9 @@ public final class LoadConfig {
             names = "--drain-timeout-seconds",
             description = "Limit on start-up, and on the wait for records in flight. Default: ${DEFAULT-VALUE}.")
     private long drainTimeoutSeconds = 120;
+
+    @Mixin
+    private DeviceConfig devices = new DeviceConfig();
 
     private Map<String, String> securityProperties = Map.of();
 
@@ -251,6 +255,14 @@ public final class LoadConfig {
         return Duration.ofSeconds(drainTimeoutSeconds);
     }
 
+    DeviceConfig getDeviceConfig() {
+        return devices;
+    }
+
+    public boolean hasDevices() {
+        return devices.getDeviceCount(workload) > 0;
+    }
+
     int getProducerCount() {
         return Objects.requireNonNullElse(producerCount, workload.producerType.producerCount);
     }
@@ -373,6 +385,7 @@ public final class LoadConfig {
         requireRange("generators-per-leader", generatorsPerLeader, 0, generatorCount);
         requireRange("direct-connections", directConnectionCount, 0, isFleet() ? 0 : 1_000_000);
         requireRange("direct-share", directShare, 0.0001, 0.9999);
+        devices.validateParameters(workload);
         Compression.of(codec);
         if (generatorCount > 1 && topic.equals(defaultTopic)) {
             throw new IllegalArgumentException("generator-count=" + generatorCount + " needs --topic");

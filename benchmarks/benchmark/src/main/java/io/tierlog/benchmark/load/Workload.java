@@ -11,7 +11,8 @@ public enum Workload {
     ONE_PARTITION(ProducerType.BULK, 1, Double.POSITIVE_INFINITY),
     FAILOVER(ProducerType.GATEWAY, 1000, 2500),
     REPLAY(ProducerType.GATEWAY, 200, 10_000),
-    REPLAY_REBUILD(ProducerType.GATEWAY, 300, 20_000);
+    REPLAY_REBUILD(ProducerType.GATEWAY, 300, 20_000),
+    DEVICES(ProducerType.GATEWAY, 200, 5000);
 
     /** A client implementation with its default producer count, key count and skew. */
     enum ProducerType {

@@ -1,5 +1,6 @@
 package io.tierlog.benchmark.run;
 
+import io.tierlog.benchmark.load.DeviceFleet;
 import io.tierlog.benchmark.load.LoadConfig;
 import io.tierlog.benchmark.load.LoadGenerator;
 import io.tierlog.benchmark.measure.Latency;
@@ -10,11 +11,13 @@ import io.tierlog.benchmark.replay.ReplayResult;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +49,12 @@ public final class WorkloadRunner {
     public RunResult runWorkload(String system, Instant startTime, Consumer<RunResult> progressListener)
             throws InterruptedException {
         method.validateParameters(loadConfig);
+        if (loadConfig.hasDevices() && (method.hasSeveralSteps() || loadConfig.getGeneratorCount() > 1)) {
+            throw new IllegalArgumentException("Devices need a single rate and a single generator");
+        }
         List<StepResult> steps = new ArrayList<>();
         try (ReplayLoad replay = ReplayLoad.start(loadConfig, replayConfig);
+                DeviceFleet devices = DeviceFleet.prepare(loadConfig);
                 LoadGenerator generator = LoadGenerator.connect(loadConfig)) {
             LOG.info("{}: connectTimeMs={}", system, generator.getConnectTime().toMillis());
             Thread.sleep(Duration.between(Instant.now(), startTime));
@@ -58,6 +65,7 @@ public final class WorkloadRunner {
                 StepResult step = runStep(
                         generator,
                         replay,
+                        devices,
                         rate.getAsDouble(),
                         steps.isEmpty() ? method.warmUpSeconds : method.settleSeconds,
                         method.getStepSeconds(steps.size()));
@@ -104,7 +112,12 @@ public final class WorkloadRunner {
     }
 
     private StepResult runStep(
-            LoadGenerator generator, ReplayLoad replay, double rate, int warmUpSeconds, int stepSeconds)
+            LoadGenerator generator,
+            ReplayLoad replay,
+            @Nullable DeviceFleet devices,
+            double rate,
+            int warmUpSeconds,
+            int stepSeconds)
             throws InterruptedException {
         Timeline timeline = generator.getTimeline();
         generator.setRate(rate);
@@ -112,6 +125,9 @@ public final class WorkloadRunner {
         timeline.waitUntilSecond(startSecond);
         replay.beginMeasurement();
         observer.beginMeasurement();
+        if (devices != null) {
+            devices.startUploads();
+        }
         int endSecond = startSecond;
         do {
             timeline.waitUntilSecond(++endSecond);
@@ -120,14 +136,19 @@ public final class WorkloadRunner {
                 && !(method.search && isDecided(timeline, rate, startSecond, endSecond, stepSeconds)));
         ReplayResult replayResult = replay.getResult();
         Map<String, Double> clusterMetrics =
-                observer.endMeasurement(timeline.getResult(startSecond, endSecond, List.of()));
+                new LinkedHashMap<>(observer.endMeasurement(timeline.getResult(startSecond, endSecond, List.of())));
         generator.drainRecords(BACKLOG_TIMEOUT);
+        List<String> violations = new ArrayList<>(generator.getViolations());
+        if (devices != null) {
+            clusterMetrics.putAll(devices.verifyUploads(timeline, startSecond));
+            violations.addAll(devices.getViolations());
+        }
         return new StepResult(
                 rate,
                 method.latencyLimitMs,
                 method.getRequiredWindowCount(stepSeconds),
                 timeline.getLatencies(startSecond, endSecond, method.windowSeconds),
-                timeline.getResult(startSecond, endSecond, generator.getViolations()),
+                timeline.getResult(startSecond, endSecond, violations),
                 replayResult,
                 clusterMetrics);
     }

@@ -1,0 +1,36 @@
+# Slow clients, and the budgets of a process
+
+## Problem
+
+Version 0.1.0 closed a connection that held request or response memory for 2 s without its buffer growing or a write completing. A buffer
+was sized for the whole frame after a sixteenth had arrived, so it stopped growing while bytes still came. Each event loop also had its own
+budget, 10 MiB with 8 shards. So 300 uploads of 1 MB at 50 KB/s were all closed, as were a 16 MB fetch response read at 2 MiB/s and Produce
+requests of 32 to 63 MiB at 10 MiB/s. `SlowClientsTest` has these cases, and all failed before the change.
+
+Each component also sized itself from the direct memory, with floors for each shard, and tail caches were outside the JVM's limit. With 614 MiB and
+8 shards, writing 800 MB gave a peak resident size of 747 MiB; it is now 254 MiB (one run each, heap not pre-touched).
+
+## Decisions
+
+- **One division** (`ProcessBudget`). A tail cache cannot be smaller than four batches of 16 MiB, so the shard count follows from the memory
+  instead: one shard per 512 MiB. Refusing to start was rejected, because such brokers ran before.
+- **Requests get 7/32 of the direct memory instead of 1/16.** A frame that waits for admission uses up its client's request timeout, so a usual
+  fleet's backlog (1,333 x 250 KB) has to fit at once. Tiering pays: its share falls from 1,024 to 872 MiB with one shard, and to 576 MiB with eight.
+- **Whole frames in arrival order, from one pool of the process.** Partial reservations alone can deadlock when they fill the pool.
+- **A quarter of the pool is reserved in steps, by speed.** Whether a link is fast is known only after memory was given to it, and a frame that progresses is
+  never evicted. So an unproven frame may only double its buffer, a slow one is sent to the queue, and each class has a lower ceiling than the next.
+- **Progress is any byte, counted in sweeps and not in time**, so a pause of the broker evicts nobody. The read-complete event is used, since TLS delivers
+  nothing until a 16 KiB record is whole.
+- **Output progress comes from `TCP_INFO`.** A socket becomes writable only after a third of its send buffer has drained, which takes 80 s at 16 KB/s with 4 MB.
+  `TCP_NOTSENT_LOWAT` would show it too, but makes every fast consumer wake the shard for each few hundred KiB.
+- **TLS handshakes have event loops of their own, at nice +6.** Netty's executor for delegated tasks does not help: with BoringSSL the signature is not such a task.
+  Peers likewise authenticate on the acceptor, and get the server's proof only after the move, so that no frame can arrive in between.
+- **Logins and slow backlogs are paced on the shard** (`RequestPacer`): 8 set-up requests per poll, and 512 KiB of slow frames in flight.
+
+Not built: slow frames on the heap (G1 would copy them or give each 1 MB frame two regions), in files (descriptors and disk space), or in the kernel with
+`SO_RCVLOWAT` (outside every budget).
+
+## Known limit
+
+There is no minimum rate. Authenticated clients that send a sixteenth of a large frame and then a byte every few seconds can fill the ordered pool. Fast clients and small
+requests continue then, but other slow frames wait.
