@@ -8,9 +8,11 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  * that decides.
  */
 public final class LogReports {
+    /** Keeps an entry far below the size limit of the consensus log. */
+    private static final int MAX_EPOCHS_PER_ENTRY = 60_000;
+
     private final NavigableMap<PartitionId, Map<Integer, ReportLog>> reports = new TreeMap<>();
 
-    private final NavigableMap<PartitionId, CommittedLog> committedLogs = new TreeMap<>();
+    /** In the order of arrival, so that no partition is starved by {@link #MAX_EPOCHS_PER_ENTRY}. */
+    private final SequencedMap<PartitionId, CommittedLog> committedLogs = new LinkedHashMap<>();
 
     public void addCommittedLogs(ControllerRequest.ReportCommittedLogs report) {
         report.entries()
@@ -34,19 +40,23 @@ public final class LogReports {
         return committedLogs.getOrDefault(partitionId, CommittedLog.EMPTY);
     }
 
-    /** Removes all committed offsets, and returns those that are later than the ones in {@code image}. */
+    /** Removes the oldest committed offsets, and returns those that are later than the ones in {@code image}. */
     List<MetadataRecord.CommittedLogEntry> takeCommittedLogs(MetadataImage image) {
         List<MetadataRecord.CommittedLogEntry> entries = new ArrayList<>();
-        committedLogs.forEach((partitionId, log) -> {
+        int epochCount = 0;
+        while (epochCount < MAX_EPOCHS_PER_ENTRY && !committedLogs.isEmpty()) {
+            Map.Entry<PartitionId, CommittedLog> report = committedLogs.pollFirstEntry();
+            PartitionId partitionId = report.getKey();
+            CommittedLog log = report.getValue();
             if (image.getPartition(partitionId) != null
                     && log.getEndPosition()
                                     .compareTo(
                                             image.getCommittedLog(partitionId).getEndPosition())
                             > 0) {
                 entries.add(new MetadataRecord.CommittedLogEntry(partitionId, log));
+                epochCount += log.epochs().size();
             }
-        });
-        committedLogs.clear();
+        }
         return entries;
     }
 
