@@ -26,7 +26,7 @@ anything between two failures, so broker 1 is not eligible.
 ## Other decisions
 
 - A report below the remote end or the log start offset proves a rollback, and removes that replica's eligibility.
-- Recovery is refused while a running broker is eligible, since it would discard that broker's records.
+- Recovery is refused while a running broker is eligible and the partition is not yet read-only. It [keeps the longest log](surviving-copies.md).
 - Recovery records the gap and sets `fullyUploaded`, which is then true. The election after the snapshot is the ordinary automatic
   resumption, so it also works if the chosen broker fails in between.
 - A restore clears `fullyUploaded`: the leader may have withdrawn it and accepted writes after the snapshot.
@@ -44,7 +44,7 @@ The first version took the eligible replicas from the snapshot's ISR. That ISR c
 its replica had left the ISR since, it was elected as "the only eligible replica" and its successor's offsets were used again,
 with no gap reported. A restored partition now needs reports from enough surviving replicas to include a complete one (replicas
 minus `min.insync.replicas` plus one, and at least two). With fewer it is read-only until it is recovered. The price is that a
-single surviving disk does not save its tail, even if it happens to be complete: nothing can prove that it is.
+single surviving disk needs a [recovery](surviving-copies.md), even if it happens to be complete: nothing can prove that it is.
 
 That count assumed that a committed record is on `min.insync.replicas` of the disks that the snapshot names. Following the disaster
 procedures one after the other showed the gap: after every broker was erased and then the controllers were restored, 15 read-only
