@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedReplica {
 
+    /** The backlog age from which segments with only deleted or superseded records are no longer uploaded. */
+    private static final long UPLOAD_DELAY_LIMIT_MS = 5_000;
+
     private record Leadership(LeaderUploads uploads, RemoteRetention retention) {}
 
     private final TieringScheduler shard;
@@ -285,7 +288,14 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         if (leadership != null) {
             throttle.updateRate(nowNanos);
             closer.applyPressure(Math.max(isrPressure, shard.getDiskPressure()), computeBacklogShare() >= 0.5);
-            leadership.uploads().evaluateState();
+            leadership
+                    .uploads()
+                    .evaluateState(getBacklogAgeMs() >= UPLOAD_DELAY_LIMIT_MS
+                            || isrPressure >= DiskMonitor.UPLOAD_PRIORITY_PRESSURE);
+            if (remoteLog.getObsoleteEndOffset() > remoteLog.endOffset()) {
+                // The backlog's age grows without an event.
+                deadlineMs = Math.min(deadlineMs, getImage().clusterTimeMs() + 1);
+            }
             deadlineMs = Math.min(deadlineMs, leadership.retention().evaluateState(reportedBacklogBytes));
         }
         LocalSegment openSegment = closer.findOpenSegment();

@@ -136,7 +136,7 @@ public final class LocalEviction {
     private void evictExpiredSegments() {
         RemoteLog remoteLog = replica.getRemoteLog();
         long limitOffset =
-                Math.min(Math.min(remoteLog.logStartOffset(), remoteLog.endOffset()), log.getHighWatermark());
+                Math.min(Math.min(remoteLog.getObsoleteEndOffset(), remoteLog.endOffset()), log.getHighWatermark());
         while (!log.getSegments().isEmpty()) {
             LocalSegment segment = log.getSegments().getFirst();
             boolean complete = segment.isClosed() || segment.getEndOffset() == remoteLog.endOffset();

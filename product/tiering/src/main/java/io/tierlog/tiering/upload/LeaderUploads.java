@@ -23,6 +23,7 @@ public final class LeaderUploads {
     private final TieringInputs replica;
     private final int leaderEpoch;
     private final SegmentUploader segmentUploader;
+    private final UploadSkipper skipper;
     private final PageSealer pageSealer;
     private final Set<UUID> abortingObjectIds = new HashSet<>();
     private boolean attachingSegments;
@@ -38,11 +39,13 @@ public final class LeaderUploads {
         this.replica = replica;
         this.leaderEpoch = leaderEpoch;
         this.segmentUploader = new SegmentUploader(resources, client, replica, leaderEpoch);
+        this.skipper = new UploadSkipper(client, replica, leaderEpoch, segmentUploader::isFinal);
         this.pageSealer = new PageSealer(resources, client, retryPolicy, coldReads, replica, leaderEpoch);
     }
 
-    /** Starts whatever the current log and metadata allow. */
-    public void evaluateState() {
+    /** Starts whatever the current log and metadata allow. Obsolete segments are not uploaded if {@code uploadsDelayed}. */
+    public void evaluateState(boolean uploadsDelayed) {
+        skipper.evaluateState(uploadsDelayed);
         attachEvictedSegments();
         segmentUploader.evaluateState();
         pageSealer.evaluateState();

@@ -122,7 +122,7 @@ final class SegmentUploader {
      * Returns whether every future leader has this segment with the same end. An uncommitted epoch marker proves no end: a
      * replica with more records of the segment's epoch may still be elected.
      */
-    private boolean isFinal(LocalSegment segment) {
+    boolean isFinal(LocalSegment segment) {
         long highWatermark = replica.getLog().getHighWatermark();
         return segment.isClosed()
                 && (segment.getEndOffset() < highWatermark

@@ -224,6 +224,7 @@ final class ChainStep {
 
     private ChainReport createReport(long nextOffset, List<RemoteSegment> entries, List<Damage> damage) {
         long sizeBytes = entries.stream().mapToLong(RemoteSegment::sizeBytes).sum();
-        return new ChainReport(nextOffset, limitOffset, chain.remoteLog().gaps(), entries.size(), sizeBytes, damage);
+        return new ChainReport(
+                nextOffset, limitOffset, chain.remoteLog().listLostRanges(), entries.size(), sizeBytes, damage);
     }
 }

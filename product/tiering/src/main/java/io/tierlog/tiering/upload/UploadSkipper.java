@@ -1,0 +1,93 @@
+package io.tierlog.tiering.upload;
+
+import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.tiering.context.TieringInputs;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the remote end offset past segments that hold only deleted or superseded records, without uploading them, so that
+ * every replica can evict them during a store outage. Owned by the shard's event loop.
+ */
+final class UploadSkipper {
+    private static final Duration REQUEST_INTERVAL = Duration.ofMillis(100);
+
+    private final UploadClient client;
+    private final TieringInputs replica;
+    private final int leaderEpoch;
+    private final Predicate<LocalSegment> isFinal;
+    private boolean requestPending;
+
+    UploadSkipper(UploadClient client, TieringInputs replica, int leaderEpoch, Predicate<LocalSegment> isFinal) {
+        this.client = client;
+        this.replica = replica;
+        this.leaderEpoch = leaderEpoch;
+        this.isFinal = isFinal;
+    }
+
+    /** Requests a skip if one is possible. Obsolete segments are skipped only if {@code uploadsDelayed}. */
+    void evaluateState(boolean uploadsDelayed) {
+        if (requestPending) {
+            return;
+        }
+        LocalLog log = replica.getLog();
+        long remoteEndOffset = replica.getRemoteLog().endOffset();
+        if (log.getStartOffset() > remoteEndOffset) {
+            // A restore has used a snapshot from before a skip, so the skipped segments exist nowhere.
+            EpochStart firstEpochMarker = log.getEpochs().getFirst();
+            if (replica.isEpochMarkerCommitted()) {
+                requestSkip(new LogPosition(firstEpochMarker.epoch(), log.getStartOffset()), true);
+            }
+        } else if (uploadsDelayed) {
+            LogPosition obsoleteEnd = findObsoleteEnd();
+            if (obsoleteEnd != null) {
+                requestSkip(obsoleteEnd, false);
+            }
+        }
+    }
+
+    /** Returns the end of the obsolete segments of one epoch that follow the remote end offset, or null if there is none. */
+    private @Nullable LogPosition findObsoleteEnd() {
+        RemoteLog remoteLog = replica.getRemoteLog();
+        LogPosition end = null;
+        LocalSegment segment = replica.getLog().findSegment(remoteLog.endOffset());
+        while (segment != null
+                && segment.getEndOffset() <= remoteLog.getObsoleteEndOffset()
+                && isFinal.test(segment)
+                && (end == null || end.epoch() == segment.getEpoch())) {
+            end = new LogPosition(segment.getEpoch(), segment.getEndOffset());
+            segment = replica.getLog().findSegment(end.endOffset());
+        }
+        return end;
+    }
+
+    private void requestSkip(LogPosition end, boolean evicted) {
+        requestPending = true;
+        replica.getEventLoop()
+                .handleCompletion(
+                        client.sendRequest(
+                                replica.getPartitionId(),
+                                new ControllerRequest.SkipUploads(
+                                        replica.getPartitionId(),
+                                        leaderEpoch,
+                                        replica.getRemoteLog().endOffset(),
+                                        end,
+                                        evicted)),
+                        _ -> finishRequest(),
+                        _ -> finishRequest());
+    }
+
+    /** The delay lets the image show the outcome before the next request. */
+    private void finishRequest() {
+        replica.getEventLoop().schedule(REQUEST_INTERVAL, () -> {
+            requestPending = false;
+            replica.requestEvaluation();
+        });
+    }
+}
