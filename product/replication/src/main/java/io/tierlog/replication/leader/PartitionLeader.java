@@ -292,8 +292,9 @@ public final class PartitionLeader implements Leadership {
 
     /** Moves the high watermark to the lowest offset that the leader and every required follower have synced. */
     public void advanceHighWatermark() {
+        boolean wasEpochMarkerCommitted = isEpochMarkerCommitted();
         long offset = stopped
-                        || !(isEpochMarkerCommitted()
+                        || !(wasEpochMarkerCommitted
                                 || isStoredReplica(commitState.getState().leaderId()))
                 ? CommitState.NO_COMMIT
                 : commitState.advanceHighWatermark(log.getSyncedPosition(), log.getHighWatermark());
@@ -302,6 +303,9 @@ public final class PartitionLeader implements Leadership {
         }
         stalledTicks = 0;
         log.advanceHighWatermark(offset);
+        if (!wasEpochMarkerCommitted && commitState.getRequiredFollowers().length < commitState.getFollowers().length) {
+            committedLogReporter.recordEpochStart(log);
+        }
         for (FollowerProgress follower : commitState.getFollowers()) {
             FollowerLink link = follower.getLink();
             if (link != null) {

@@ -64,7 +64,7 @@ public final class ShardLeaders {
         this.crossRackCodec = crossRackCodec;
         this.leaderLookup = leaderLookup;
         this.requests = new LeaderRequests(loop, controller, environment.metrics());
-        this.committedLogReporter = new CommittedLogReporter(controller);
+        this.committedLogReporter = new CommittedLogReporter(loop, cluster, controller);
         this.lastFlushNanos = environment.clock().getMonotonicNanos();
     }
 
@@ -107,7 +107,7 @@ public final class ShardLeaders {
         requests.onTick();
         List.copyOf(streams).forEach(LeaderStream::onTick);
         ticks.runTasks();
-        committedLogReporter.onTick(cluster.getImage());
+        committedLogReporter.onTick();
     }
 
     private void flushStreams() {
