@@ -56,6 +56,7 @@ final class FakeBroker implements CoordinatorHost {
     int confirmationCount;
 
     long logStartOffset;
+    long supersededOffset;
 
     private final NodeEnvironment environment;
     private final EventLoop loop;
@@ -164,6 +165,7 @@ final class FakeBroker implements CoordinatorHost {
 
     /** Loses what is not uploaded, and resumes after a gap. */
     void recoverFromBucket() {
+        supersededOffset = 0;
         batches.tailMap(remoteEndOffset).clear();
         gaps.add(new OffsetRange(remoteEndOffset, remoteEndOffset + PartitionState.OFFSET_CEILING_DISTANCE));
         remoteEndOffset = gaps.getLast().endOffset();
@@ -265,6 +267,15 @@ final class FakeBroker implements CoordinatorHost {
     }
 
     @Override
+    public CompletableFuture<?> supersedeRecords(Leadership leadership, long offset) {
+        return completeLater(leadership, () -> {
+            supersededOffset = offset;
+            publishImage();
+            return offset;
+        });
+    }
+
+    @Override
     public CompletableFuture<Long> deleteRecords(Leadership leadership, long offset) {
         return completeLater(leadership, () -> {
             logStartOffset = offset;
@@ -324,7 +335,16 @@ final class FakeBroker implements CoordinatorHost {
 
     private void publishImage() {
         RemoteLog remoteLog = new RemoteLog(
-                logStartOffset, remoteEndOffset, List.of(), List.of(), List.of(), List.copyOf(gaps), List.of());
+                logStartOffset,
+                remoteEndOffset,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.copyOf(gaps),
+                List.of(),
+                List.of(),
+                supersededOffset,
+                RemoteLog.NO_RESERVATION);
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = new MetadataImage(
                 image.clusterId(),

@@ -26,7 +26,7 @@ public final class KafkaServer {
             ListenerConfig config)
             throws IOException {
         GroupCoordinator coordinator = OffsetsTopicAccess.startCoordinator(
-                broker.environment(), coordinatorConfig, broker.config().nodeId(), logServices);
+                broker.environment(), coordinatorConfig, broker.config().nodeId(), logServices, broker.controller());
         Function<List<LogService>, List<KafkaListener.Shard>> createShards = services -> services.stream()
                 .map(logService -> new KafkaListener.Shard(
                         logService.getEventLoop(),

@@ -14,6 +14,8 @@ import io.tierlog.coordinator.CoordinatorHost;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.replication.leader.Leadership;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -32,19 +34,27 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
             new ReadSession.FetchOptions(1, READ_BYTES, TIMEOUT_MS, false, "");
 
     private final LogService logService;
+    private final ControllerClient controller;
 
-    private OffsetsTopicAccess(LogService logService) {
+    private OffsetsTopicAccess(LogService logService, ControllerClient controller) {
+        this.controller = controller;
         this.logService = logService;
     }
 
     /** Starts the coordinator of a broker; {@code logServices} is in shard order. */
     public static GroupCoordinator startCoordinator(
-            NodeEnvironment environment, CoordinatorConfig config, int brokerId, List<LogService> logServices) {
+            NodeEnvironment environment,
+            CoordinatorConfig config,
+            int brokerId,
+            List<LogService> logServices,
+            ControllerClient controller) {
         return GroupCoordinator.start(
                 environment,
                 config,
                 brokerId,
-                logServices.stream().map(OffsetsTopicAccess::new).toList());
+                logServices.stream()
+                        .map(logService -> new OffsetsTopicAccess(logService, controller))
+                        .toList());
     }
 
     @Override
@@ -118,6 +128,12 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
             getEventLoop().execute(session::close);
         });
         return result;
+    }
+
+    @Override
+    public CompletableFuture<?> supersedeRecords(Leadership leadership, long offset) {
+        return controller.sendRequest(
+                new ControllerRequest.SupersedeRecords(leadership.partitionId(), leadership.leaderEpoch(), offset));
     }
 
     @Override

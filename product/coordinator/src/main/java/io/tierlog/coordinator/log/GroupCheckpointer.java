@@ -1,15 +1,16 @@
 package io.tierlog.coordinator.log;
 
 import io.tierlog.common.io.Clock;
+import io.tierlog.metadata.RemoteLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one partition short: it writes every group again, a few per entry between the ordinary records, and then deletes
  * what precedes them. An incomplete checkpoint is harmless. The deletion waits until the checkpoint is uploaded, so the
- * bucket alone always holds a complete state. Owned by the shard.
+ * bucket alone always holds a complete state; the replicas' copies do not wait for that. Owned by the shard.
  */
 public final class GroupCheckpointer {
     /** The state to write. */
@@ -37,7 +38,8 @@ public final class GroupCheckpointer {
     private final Clock clock;
     private final Policy policy;
     private final Source source;
-    private @Nullable Checkpoint awaitingDeletion;
+    private final List<Checkpoint> awaitingUpload = new ArrayList<>();
+    private boolean deleting;
     private boolean active;
     private long dueWrittenBytes;
     private long dueNanos;
@@ -61,15 +63,22 @@ public final class GroupCheckpointer {
         }
     }
 
-    /** Deletes the records before the last checkpoint if it is uploaded. After a failure, the next call tries again. */
+    /** Deletes the records before the last uploaded checkpoint. After a failure, the next call tries again. */
     public void deleteObsoleteRecords() {
-        Checkpoint checkpoint = awaitingDeletion;
-        if (checkpoint != null && channel.getRemoteLog().endOffset() >= checkpoint.endOffset()) {
-            awaitingDeletion = null;
-            channel.deleteRecords(checkpoint.startOffset(), succeeded -> {
-                active = !succeeded;
-                awaitingDeletion = succeeded ? null : checkpoint;
-            });
+        RemoteLog remoteLog = channel.getRemoteLog();
+        // Part of a checkpoint before a gap may never be uploaded.
+        long gapEndOffset =
+                remoteLog.gaps().isEmpty() ? 0 : remoteLog.gaps().getLast().endOffset();
+        awaitingUpload.removeIf(checkpoint ->
+                checkpoint.startOffset() < gapEndOffset || checkpoint.startOffset() <= remoteLog.logStartOffset());
+        long deletableOffset = awaitingUpload.stream()
+                .filter(checkpoint -> checkpoint.endOffset() <= remoteLog.endOffset())
+                .mapToLong(Checkpoint::startOffset)
+                .max()
+                .orElse(0);
+        if (deletableOffset > 0 && !deleting) {
+            deleting = true;
+            channel.deleteRecords(deletableOffset, () -> deleting = false);
         }
     }
 
@@ -83,7 +92,9 @@ public final class GroupCheckpointer {
                 channel.postTask(() -> writeGroups(groupIds, startOffset, startBytes));
                 return;
             }
-            awaitingDeletion = new Checkpoint(startOffset, writer.getEndOffset());
+            active = false;
+            awaitingUpload.add(new Checkpoint(startOffset, writer.getEndOffset()));
+            channel.supersedeRecords(startOffset);
             dueWrittenBytes =
                     writer.getWrittenBytes() + Math.max(policy.minGrowthBytes(), writer.getWrittenBytes() - startBytes);
             dueNanos = clock.getMonotonicNanos() + policy.maxInterval().toNanos();

@@ -76,12 +76,15 @@ public final class LogChannel {
         awaitResult(log.readBatches(leadership, offset), onRead);
     }
 
-    /** Tells {@code onOutcome} whether the deletion is known to have succeeded. A failure leaves the channel open. */
-    void deleteRecords(long offset, Consumer<Boolean> onOutcome) {
+    /** The outcome is ignored, because the next checkpoint supersedes the same records. */
+    void supersedeRecords(long offset) {
+        log.supersedeRecords(leadership, offset);
+    }
+
+    /** Runs {@code onFinished} whatever the outcome. A failure leaves the channel open. */
+    void deleteRecords(long offset, Runnable onFinished) {
         loop.handleCompletion(
-                log.deleteRecords(leadership, offset),
-                _ -> runTask(() -> onOutcome.accept(true)),
-                _ -> runTask(() -> onOutcome.accept(false)));
+                log.deleteRecords(leadership, offset), _ -> runTask(onFinished), _ -> runTask(onFinished));
     }
 
     private <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onSuccess) {

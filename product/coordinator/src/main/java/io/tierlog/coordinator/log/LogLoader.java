@@ -7,12 +7,12 @@ import java.util.function.LongConsumer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 
-/** Replays one partition from its log start offset to its confirmed high watermark. Owned by the shard. */
+/** Replays one partition from its latest recorded checkpoint to its confirmed high watermark. Owned by the shard. */
 public final class LogLoader {
     private final LogChannel channel;
     private final Consumer<GroupRecord> recordConsumer;
     private final LongConsumer completionListener;
-    private final EntryCodec.Decoder decoder = new EntryCodec.Decoder();
+    private EntryCodec.Decoder decoder = new EntryCodec.Decoder();
     private long nextOffset;
     private long endOffset;
     private long loadedBytes;
@@ -26,14 +26,14 @@ public final class LogLoader {
 
     public void startLoading() {
         channel.confirmHighWatermark(highWatermark -> {
-            nextOffset = channel.getRemoteLog().logStartOffset();
+            nextOffset = channel.getRemoteLog().getObsoleteEndOffset();
             endOffset = highWatermark;
             readNextBatches();
         });
     }
 
     private void readNextBatches() {
-        nextOffset = channel.getRemoteLog().skipGaps(nextOffset);
+        skipGaps();
         if (nextOffset >= endOffset) {
             completionListener.accept(loadedBytes);
             return;
@@ -45,13 +45,22 @@ public final class LogLoader {
         });
     }
 
+    private void skipGaps() {
+        long offset = channel.getRemoteLog().skipGaps(nextOffset);
+        if (offset != nextOffset) {
+            nextOffset = offset;
+            // A gap can start and end inside an entry, whose fragments must not be joined.
+            decoder = new EntryCodec.Decoder();
+        }
+    }
+
     private void replayFragment(Record fragment) {
         String source = "partition=" + channel.getPartitionId() + ", offset=" + fragment.offset();
-        long expectedOffset = channel.getRemoteLog().skipGaps(nextOffset);
-        if (fragment.offset() != expectedOffset) {
-            throw new IllegalStateException("Read %s instead of offset=%d".formatted(source, expectedOffset));
+        skipGaps();
+        if (fragment.offset() != nextOffset) {
+            throw new IllegalStateException("Read %s instead of offset=%d".formatted(source, nextOffset));
         }
-        nextOffset = expectedOffset + 1;
+        nextOffset++;
         try {
             decoder.decodeFragment(fragment.value(), source).forEach(recordConsumer);
         } catch (IOException e) {

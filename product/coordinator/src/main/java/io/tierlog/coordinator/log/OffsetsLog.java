@@ -21,6 +21,9 @@ public interface OffsetsLog {
     /** Returns whole, verified batches from {@code offset} on; none if they are not available yet. */
     CompletableFuture<ByteBuffer> readBatches(Leadership leadership, long offset);
 
+    /** Records that a committed checkpoint starts at {@code offset}, so that loads start there and replicas evict what precedes it. */
+    CompletableFuture<?> supersedeRecords(Leadership leadership, long offset);
+
     /** Raises the log start offset to {@code offset}, and returns the new log start offset. */
     CompletableFuture<Long> deleteRecords(Leadership leadership, long offset);
 }

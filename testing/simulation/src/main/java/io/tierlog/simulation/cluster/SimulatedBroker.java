@@ -124,7 +124,11 @@ public final class SimulatedBroker {
             broker = started;
             started.whenReady()
                     .thenRun(() -> coordinator = OffsetsTopicAccess.startCoordinator(
-                            environment, CoordinatorConfig.createTiny(), brokerId, started.getLogServices()));
+                            environment,
+                            CoordinatorConfig.createTiny(),
+                            brokerId,
+                            started.getLogServices(),
+                            started.getControllerClient()));
         } catch (IOException e) {
             if (!hasInaccessiblePaths) {
                 throw new AssertionError(
