@@ -4,6 +4,7 @@ import io.tierlog.broker.admin.LeadershipHandover;
 import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.broker.control.MetadataClientConfig;
 import io.tierlog.broker.fetch.FetchMemory;
+import io.tierlog.broker.write.ValidationLane;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
@@ -108,8 +109,9 @@ public final class Broker {
                     config.replicationCompression());
             shards.add(new Shard(index, config, environment, loop, logStore, shardTiering, replication, fetchMemory));
         }
-        shards.forEach(shard ->
-                logServices.add(new RoutingLogService(environment, metadataClient, shard, shard.getLoop(), shards)));
+        List<ValidationLane> validationLanes = ValidationLane.createLanes(environment.threads(), shards.size());
+        shards.forEach(shard -> logServices.add(
+                new RoutingLogService(environment, metadataClient, shard, shard.getLoop(), shards, validationLanes)));
         if (environment.threads().getProcessorCount() >= 2 * shards.size()) {
             for (Shard shard : shards) {
                 logServices.add(new RoutingLogService(
@@ -117,7 +119,8 @@ public final class Broker {
                         metadataClient,
                         shard,
                         environment.threads().createEventLoop("connections-" + shard.getIndex()),
-                        shards));
+                        shards,
+                        validationLanes));
             }
         }
     }

@@ -33,12 +33,13 @@ public interface LogService {
     void addImageListener(Consumer<MetadataImage> listener);
 
     /**
-     * Validates and appends the records of one partition of a Produce request, and releases them. Appends from one shard
-     * to one partition keep their order. The caller bounds the bytes in flight.
+     * Validates and appends the records of one partition of a Produce request, and releases them. The caller bounds the bytes in flight.
      *
      * @param waitForIsr answers after the commit ({@code acks=all}); otherwise after the leader's sync
+     * @return completes on this shard, usually within the call, when the batch has its position in the partition's order. A
+     *     later batch can overtake a compressed one until then
      */
-    void appendBatch(
+    CompletableFuture<Void> appendBatch(
             PartitionId partitionId,
             int leaderEpoch,
             ByteBuf records,

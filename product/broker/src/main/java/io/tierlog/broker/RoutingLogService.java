@@ -12,18 +12,17 @@ import io.tierlog.broker.routing.ShardLink;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.broker.write.AppendOperation;
 import io.tierlog.broker.write.AppendQueue;
+import io.tierlog.broker.write.ValidationLane;
+import io.tierlog.broker.write.ValidationScheduler;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.rpc.ControllerClient;
-import io.tierlog.storage.batch.BatchValidator;
-import io.tierlog.storage.batch.TimestampRange;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
@@ -49,13 +48,19 @@ final class RoutingLogService implements LogService {
     private final List<Shard> shards;
     private final List<ShardLink<AppendQueue>> appendLinks;
     private final List<ShardLink<ShardReads>> readLinks;
-    private final BatchValidator validator = new BatchValidator();
+    private final ValidationScheduler validation;
     private final EventLoop loop;
     private final List<Consumer<MetadataImage>> imageListeners = new CopyOnWriteArrayList<>();
     private @Nullable MetadataImage image;
 
     RoutingLogService(
-            NodeEnvironment environment, ControllerClient controller, Shard shard, EventLoop loop, List<Shard> shards) {
+            NodeEnvironment environment,
+            ControllerClient controller,
+            Shard shard,
+            EventLoop loop,
+            List<Shard> shards,
+            List<ValidationLane> validationLanes) {
+        this.validation = new ValidationScheduler(loop, environment.clock(), validationLanes, environment.metrics());
         this.environment = environment;
         this.controller = controller;
         this.loop = loop;
@@ -99,51 +104,31 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
-    public void appendBatch(
+    public CompletableFuture<Void> appendBatch(
             PartitionId partitionId,
             int leaderEpoch,
             ByteBuf records,
             boolean waitForIsr,
             int timeoutMs,
             AppendCallback callback) {
-        boolean useLogAppendTime;
-        try {
-            Topic topic = getImage().getTopic(partitionId.topicId());
-            if (topic == null) {
-                throw new RequestException(
-                        Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
-            }
-            useLogAppendTime = topic.config().useLogAppendTime();
-            validateBatch(records, topic.config());
-        } catch (RequestException e) {
+        Topic topic = getImage().getTopic(partitionId.topicId());
+        if (topic == null) {
             records.release();
-            callback.onFailed(e);
-            return;
+            callback.onFailed(new RequestException(
+                    Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId)));
+            return CompletableFuture.completedFuture(null);
         }
-        new AppendOperation(
+        return validation.validateBatch(
+                new AppendOperation(
                         appendLinks.get(partitionId.getShardIndex(appendLinks.size())),
                         partitionId,
                         leaderEpoch,
                         records,
                         waitForIsr,
-                        useLogAppendTime,
+                        topic.config().useLogAppendTime(),
                         timeoutMs,
-                        callback)
-                .submitAppend();
-    }
-
-    private void validateBatch(ByteBuf records, TopicConfig config) {
-        Clock clock = environment.clock();
-        if (config.useLogAppendTime()) {
-            validator.validateBatch(
-                    records, config.maxMessageBytes(), clock.getWallClockMillis(), TimestampRange.UNLIMITED);
-        } else {
-            validator.validateBatch(
-                    records,
-                    config.maxMessageBytes(),
-                    BatchValidator.CREATE_TIME,
-                    TimestampRange.createRange(clock, config.timestampBeforeMaxMs(), config.timestampAfterMaxMs()));
-        }
+                        callback),
+                topic.config());
     }
 
     @Override

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One batch on its way from the calling shard to the partition's leader, and its outcome on the way back. One shard at a
  * time owns it; it is its own task in both directions, so that a batch costs a single allocation.
  */
-public final class AppendOperation implements Runnable {
+public final class AppendOperation implements Runnable, ValidationScheduler.Task {
     private final ShardLink<AppendQueue> link;
     private final PartitionId partitionId;
     private final int leaderEpoch;
@@ -52,8 +52,15 @@ public final class AppendOperation implements Runnable {
         this.callback = callback;
     }
 
-    public void submitAppend() {
+    @Override
+    public void onValidated() {
         link.requests().postTask(this);
+    }
+
+    @Override
+    public void onRefused(RequestException refusal) {
+        releaseBatch();
+        callback.onFailed(refusal);
     }
 
     @Override
@@ -75,7 +82,8 @@ public final class AppendOperation implements Runnable {
         return leaderEpoch;
     }
 
-    ByteBuf getBatch() {
+    @Override
+    public ByteBuf getBatch() {
         return Objects.requireNonNull(batch);
     }
 

@@ -40,6 +40,11 @@ public abstract class Exchange {
         return connection;
     }
 
+    /** Starts the requests that have waited for {@link #allowsPipelining}, which has become true after {@link #start}. */
+    protected final void resumePipelining() {
+        connection.scheduleFlush();
+    }
+
     protected final void markComplete() {
         complete = true;
         connection.scheduleFlush();

@@ -1,6 +1,7 @@
 package io.tierlog.server.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.LogService;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -14,6 +15,7 @@ import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
 import io.tierlog.server.session.ClientQuotas;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class ProduceExchange extends Exchange {
     private final ByteBuf frame;
 
     private boolean appendsStarted;
+    private int commonShardIndex = ClientConnection.NO_SHARD;
     private int pendingCount;
     private int throttleTimeMs;
     private int quotaThrottleTimeMs;
@@ -58,17 +61,14 @@ public final class ProduceExchange extends Exchange {
     @Override
     protected void start() {
         chargeQuota();
+        // The extra count keeps the request incomplete while appends finish within their calls.
+        pendingCount = appends.size() + 1;
         if (resolvePartitions()) {
-            startAppends();
-            return;
+            startAppends(0);
+        } else {
+            // The topic may be newer than this broker's image.
+            continueAfter(services.refreshImage(), 0);
         }
-        // The topic may be newer than this broker's image. Later requests wait, which keeps the order of the batches.
-        frame.retain();
-        Consumer<Object> resume = _ -> {
-            startAppends();
-            frame.release();
-        };
-        services.getEventLoop().handleCompletion(services.refreshImage(), resume::accept, resume::accept);
     }
 
     @Override
@@ -133,23 +133,40 @@ public final class ProduceExchange extends Exchange {
         }
     }
 
-    private void startAppends() {
-        appendsStarted = true;
-        // The extra count keeps the request incomplete while appends finish within their calls.
-        pendingCount = appends.size() + 1;
+    private void startAppends(int startPosition) {
         int shardCount = services.getBroker().config().shardCount();
-        int commonShardIndex = ClientConnection.NO_SHARD;
-        for (int position = 0; position < appends.size(); position++) {
-            PartitionId partitionId = startAppend(appends.get(position));
-            int shardIndex = partitionId == null ? ClientConnection.NO_SHARD : partitionId.getShardIndex(shardCount);
+        for (int position = startPosition; position < appends.size(); position++) {
+            PartitionAppend append = appends.get(position);
+            CompletableFuture<Void> validation = startAppend(append);
+            int shardIndex = append.getPartitionId() == null
+                    ? ClientConnection.NO_SHARD
+                    : append.getPartitionId().getShardIndex(shardCount);
             commonShardIndex = position == 0 || shardIndex == commonShardIndex ? shardIndex : ClientConnection.NO_SHARD;
+            if (validation != null && !validation.isDone()) {
+                continueAfter(validation, position + 1);
+                return;
+            }
         }
+        appendsStarted = true;
         getConnection().recordWriteTarget(commonShardIndex, header.acks() != ACKS_NONE);
         finishAppend(0);
     }
 
-    /** Returns the partition, or null if the append was refused here. */
-    private @Nullable PartitionId startAppend(PartitionAppend append) {
+    /** The later batches and requests of this connection wait for {@code step}, which keeps their order. */
+    private void continueAfter(CompletableFuture<?> step, int nextPosition) {
+        frame.retain();
+        Consumer<Object> resume = _ -> {
+            startAppends(nextPosition);
+            frame.release();
+            if (appendsStarted) {
+                resumePipelining();
+            }
+        };
+        services.getEventLoop().handleCompletion(step, resume::accept, resume::accept);
+    }
+
+    /** Returns the result of {@link LogService#appendBatch}, or null if the append was refused here. */
+    private @Nullable CompletableFuture<Void> startAppend(PartitionAppend append) {
         append.setExchange(this);
         PartitionId partitionId = append.getPartitionId();
         try {
@@ -160,7 +177,7 @@ public final class ProduceExchange extends Exchange {
             return null;
         }
         try {
-            services.getLogService()
+            return services.getLogService()
                     .appendBatch(
                             partitionId,
                             LogPosition.NO_EPOCH,
@@ -171,8 +188,8 @@ public final class ProduceExchange extends Exchange {
         } catch (RuntimeException | Error e) {
             // The log may be half changed, and Netty would only log an exception in a channel handler.
             services.getBroker().environment().fatalErrorHandler().accept(e);
+            return null;
         }
-        return partitionId;
     }
 
     private void validateRequest(PartitionAppend append) {
