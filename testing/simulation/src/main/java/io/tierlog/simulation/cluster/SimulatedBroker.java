@@ -99,6 +99,7 @@ public final class SimulatedBroker {
             allowIoFailures();
         }
         NodeEnvironment environment = node.start();
+        broker = null;
         shardCount = shardCount == 0 || simulation.getRandom().nextInt(4) == 0
                 ? 1 + simulation.getRandom().nextInt(2)
                 : shardCount;
