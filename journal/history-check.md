@@ -46,14 +46,28 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 | Faults refuse or delay | Every error is retriable and reports no corruption. A commit may also fail because of a rebalance | `NON_RETRIABLE_ERROR` |
 | Acknowledged commits are kept | A fetch returns a commit that was sent, and that no acknowledged or already fetched commit had overwritten | `LOST_COMMIT`, `UNSENT_COMMIT` |
 | A partition has one committing member | No commit is acknowledged that started after another member received the partition, if that member has an acknowledged commit of it | `COMMIT_BY_REPLACED_MEMBER` |
+| A surviving copy is never given up | Each record inside a reported gap is neither in the bucket nor on a disk that was read after the loss | `SURVIVING_COPY_GIVEN_UP` |
 | Permissions hold during faults | No call without permission succeeds; no user with permission is refused | `UNAUTHORIZED_ACCESS`, `NON_RETRIABLE_ERROR` |
 | A fault costs only time | No producer, live consumer, group or kind of query is without success on a partition for 90 s; live consumers and groups reach the end | `NO_PROGRESS` |
 
 `HistoryCheckerTest` has a history for each kind of violation, and for each uncertain outcome that must be accepted.
 
-Not visible in a history: bounded memory, latency, orphaned objects, retention by size, and the disasters beyond the
-guarantees' limits. Errors that a stock client retries by itself show only as a stall. Fetched commits are checked one way only
+Not visible in a history: bounded memory, latency, orphaned objects, retention by size, and a recovery beside
+isolated replicas. Errors that a stock client retries by itself show only as a stall. Fetched commits are checked one way only
 after a timeout: such a request may be applied at any later time, so its reappearance is accepted.
+
+## Gaps and restores
+
+The checks index arrays by offset, and a gap is at least 2^24 offsets. `GapIndex` therefore cuts the part of each gap that no client
+has seen out of every event, before any check runs; the alternative, sparse logs, would have touched every check. Only the gap's own
+offsets are exempt from the final read. A commit may be lost only across a disk loss for which the cluster reported a gap in the offsets
+topic, and the earliest offset may fall only at a `restore`. The tests, not the recorder, read the disks: they open a copy with the
+product's storage module, because a search for raw bytes would also find deleted records in reused files.
+
+A false alarm: `UNJUSTIFIED_OUT_OF_RANGE`, 33 times, for a consumer inside a gap that DeleteRecords had passed. Its position and the
+earliest offset were both mapped to the gap's end. The position is now mapped to the offset before it.
+
+`DisasterHistoryTest` found that a gap skipped 1,245 records whose only copy was a complete object that had not been committed.
 
 ## Options
 
