@@ -73,6 +73,7 @@ final class Replica implements PartitionReplication.Listener {
     PartitionWriter requireWriter(int leaderEpoch) {
         served.checkLeaderEpoch(leaderEpoch);
         served.requireLeadership();
+        served.checkNotCutOff();
         return Objects.requireNonNull(writer);
     }
 
@@ -91,6 +92,20 @@ final class Replica implements PartitionReplication.Listener {
         if (visibleToReaders) {
             served.notifyWatchers();
         }
+    }
+
+    /** Sets and returns whether this replica has lost both the controller and a part of its ISR. */
+    boolean updateCutOff(boolean controllerLost) {
+        boolean cutOff = controllerLost && !replication.reachesIsr();
+        if (cutOff != served.isCutOff()) {
+            served.setCutOff(cutOff);
+            if (writer != null && cutOff) {
+                writer.failWaitingAppends();
+            }
+            served.notifyMetadataListeners();
+            served.notifyWatchers();
+        }
+        return cutOff;
     }
 
     void deleteReplica() {

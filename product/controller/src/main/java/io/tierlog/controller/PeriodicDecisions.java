@@ -87,6 +87,9 @@ final class PeriodicDecisions {
         if (entry.getImage().brokers().keySet().stream().anyMatch(detector::isLongUnavailable)) {
             entry.electWithoutUnavailableReplicas(detector::isLongUnavailable);
         }
+        if (detector.hasUnreachableBroker()) {
+            entry.replaceUnreachableLeaders();
+        }
         if (runningClock.getRunningNanos() - lastBrokerChangeNanos
                 > config.preferredLeaderDelay().toNanos()) {
             entry.restorePreferredLeaders(PREFERRED_LEADER_MOVES_PER_TICK);

@@ -141,6 +141,11 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         return role instanceof Role.Follower(PartitionFollower follower) && follower.isAccepted();
     }
 
+    /** Returns whether this replica follows its leader, or leads and receives frames from every follower that commits wait for. */
+    public boolean reachesIsr() {
+        return role instanceof Role.Leader(PartitionLeader leader) ? leader.reachesIsr() : isFollowing();
+    }
+
     /** Stops replication, before {@link #discardLog}. */
     public void close() {
         stopRecoveryUpload();

@@ -27,4 +27,9 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
         long boundedNanos = Math.clamp(delayNanos, TASK_LATENCY.minimumNanos(), MAX_DELAY_NANOS);
         return simulation.scheduleAt(simulation.getNowNanos() + boundedNanos, this, task);
     }
+
+    @Override
+    boolean isSuspended() {
+        return super.isSuspended() || process.node.isLoopBlocked(name);
+    }
 }

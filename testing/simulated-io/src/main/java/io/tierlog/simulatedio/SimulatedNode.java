@@ -24,6 +24,7 @@ public final class SimulatedNode {
     private final List<Throwable> fatalErrors = new ArrayList<>();
     private Predicate<Throwable> isFatalErrorAllowed = _ -> false;
     private @Nullable Predicate<String> stalledWorkerNames;
+    private Predicate<String> blockedLoopNames = _ -> false;
     private LatencyRange workerLatency = new LatencyRange(20_000, 1_000_000);
 
     private long wallClockOffsetMillis;
@@ -107,6 +108,14 @@ public final class SimulatedNode {
         }
     }
 
+    /** Defers the tasks of the event loops whose name matches, as a task that does not return would, and resumes the others. */
+    public void setBlockedLoops(Predicate<String> loopNames) {
+        blockedLoopNames = loopNames;
+        if (process != null) {
+            process.requeueDeferredEvents();
+        }
+    }
+
     /** Sets the duration of a worker task; the default is 20 microseconds to 1 ms. */
     public void setWorkerLatency(Duration minimum, Duration maximum) {
         workerLatency = new LatencyRange(minimum, maximum);
@@ -179,6 +188,10 @@ public final class SimulatedNode {
 
     long drawWorkerLatencyNanos() {
         return workerLatency.drawNanos(random);
+    }
+
+    boolean isLoopBlocked(String loopName) {
+        return blockedLoopNames.test(loopName);
     }
 
     boolean isWorkerStalled(String workerName) {

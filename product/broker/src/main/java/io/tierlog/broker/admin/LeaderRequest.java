@@ -78,11 +78,13 @@ public final class LeaderRequest<T> {
 
     /** Continues with {@code nextStep} when an ISR of minimum size has confirmed the leader epoch. */
     void awaitConfirmation(Runnable nextStep) {
+        partition.checkNotCutOff();
         awaitFuture(partition.requireLeadership().confirmLeadership(), ignored -> nextStep.run());
     }
 
     /** Continues with {@code nextStep} when the controller has accepted {@code request}. */
     void awaitController(ControllerRequest<?> request, Runnable nextStep) {
+        partition.checkNotCutOff();
         awaitFuture(controller.sendRequest(request), ignored -> nextStep.run());
     }
 
@@ -104,7 +106,9 @@ public final class LeaderRequest<T> {
     }
 
     private void onMetadataChanged() {
-        if (partition.isDeleted() || partition.getState().leaderEpoch() != leaderEpoch) {
+        if (partition.isDeleted()
+                || partition.isCutOff()
+                || partition.getState().leaderEpoch() != leaderEpoch) {
             failRequest(partition.createNotLeaderException());
         } else if (metadataCheck != null) {
             runStep(metadataCheck);

@@ -37,6 +37,7 @@ public final class ServedPartition {
     private PartitionState state;
     private ReadablePartition records;
     private @Nullable Leadership leadership;
+    private boolean cutOff;
     private boolean deleted;
 
     /** {@code following} returns whether the replica follows the current leader and holds a prefix of its log. */
@@ -77,6 +78,24 @@ public final class ServedPartition {
 
     public boolean isDeleted() {
         return deleted;
+    }
+
+    /**
+     * Returns whether this replica reaches neither a controller nor its whole ISR. It cannot commit then, and may have been
+     * replaced without receiving the metadata that says so.
+     */
+    public boolean isCutOff() {
+        return cutOff;
+    }
+
+    /** Throws the error that makes a client look for another leader if {@link #isCutOff}. */
+    public void checkNotCutOff() {
+        if (cutOff) {
+            throw new RequestException(
+                    Errors.NOT_LEADER_OR_FOLLOWER,
+                    "brokerId=%d reaches neither a controller nor all of isr=%s of %s"
+                            .formatted(brokerId, state.isr(), this));
+        }
     }
 
     /** Returns null unless this replica leads and accepts writes. */
@@ -163,6 +182,10 @@ public final class ServedPartition {
 
     public void setLeadership(@Nullable Leadership newLeadership) {
         leadership = newLeadership;
+    }
+
+    public void setCutOff(boolean isCutOff) {
+        cutOff = isCutOff;
     }
 
     public void markDeleted() {

@@ -170,10 +170,14 @@ public final class PartitionWriter {
         }
     }
 
-    /** Fails every waiting acknowledgement, because the next leader may or may not have its batch. */
     public void closeWriter() {
 
         cancelWriteStop();
+        failWaitingAppends();
+    }
+
+    /** Fails every waiting acknowledgement, because the next leader may or may not have its batch. */
+    public void failWaitingAppends() {
         if (!awaitingCommit.isEmpty() || !awaitingSync.isEmpty()) {
             RequestException failure = partition.createNotLeaderException();
             failOperations(awaitingCommit, failure);

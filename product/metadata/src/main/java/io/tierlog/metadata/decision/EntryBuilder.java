@@ -127,6 +127,11 @@ public final class EntryBuilder {
         }
     }
 
+    /** Moves the leaderships that no other replica can follow, because the leader's replication port is unreachable. */
+    public void replaceUnreachableLeaders() {
+        elections.replaceUnreachableLeaders();
+    }
+
     /** Returns up to {@code maxCount} partitions with a sufficient ISR to their preferred leaders, and to each broker at most a hundredth of its partitions or one. It scans all partitions. */
     public void restorePreferredLeaders(int maxCount) {
         elections.restorePreferredLeaders(maxCount);

@@ -219,7 +219,8 @@ final class CommitState {
         long syncedOffset = leaderSyncedPosition.epoch() == state.leaderEpoch() ? leaderSyncedPosition.endOffset() : -1;
         boolean ownSyncStalled = syncedOffset <= highWatermark;
         for (FollowerProgress follower : requiredFollowers) {
-            if (follower.isUnreachable()
+            // A proposed removal ends the stall without an election.
+            if ((follower.isUnreachable() && (openProposal == null || isProposed(follower)))
                     || (ownSyncStalled && follower.getSyncedOffset() > syncedOffset && follower.isKeepingUp())) {
                 return true;
             }

@@ -99,6 +99,11 @@ public final class PartitionLeader implements Leadership {
         return commitState.isEpochMarkerCommitted();
     }
 
+    /** Returns whether frames arrive from every follower that commits wait for. */
+    public boolean reachesIsr() {
+        return Arrays.stream(commitState.getRequiredFollowers()).noneMatch(FollowerProgress::isUnreachable);
+    }
+
     @Override
     public boolean hasMinimumIsr() {
         return commitState.hasMinimumIsr();

@@ -1,0 +1,176 @@
+package io.tierlog.broker.health;
+
+import io.tierlog.broker.control.MetadataClient;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Network;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.wire.BrokerCondition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects the failures that leave a broker's process running: a blocked event loop, an unreachable replication port, and a
+ * broker that is cut off from its cluster. Its state belongs to the metadata client's loop; the getters are thread-safe.
+ */
+public final class BrokerHealth {
+    /** Whether clients should get their metadata from another broker. */
+    public enum Isolation {
+        /** The broker has a controller session, or has none and reaches the ISRs of all its replicas. */
+        NONE,
+        /** It reaches neither a controller nor some ISR. Either it is cut off, or those nodes are down. */
+        POSSIBLE,
+        /** It has no controller session although another broker has one. */
+        CERTAIN
+    }
+
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerHealth.class);
+
+    /** Longer than the election of a controller. */
+    private static final int CONTROLLER_LOST_TICKS = 25;
+
+    private static final int REPLICA_CHECK_TICKS = 5;
+
+    private final int brokerId;
+    private final MetadataClient metadataClient;
+    private final EventLoop loop;
+    private final LoopWatchdog watchdog;
+    private final PeerMonitor peers;
+    private final Function<Boolean, CompletableFuture<Boolean>> replicaCheck;
+    private @Nullable MetadataImage image;
+    private int disconnectedTicks;
+    private boolean checkingReplicas;
+    private boolean hasCutOffReplica;
+    private volatile BrokerCondition condition = BrokerCondition.HEALTHY;
+    private volatile Isolation isolation = Isolation.NONE;
+    private volatile boolean ownPortUnreachable;
+
+    /**
+     * Creates the checks, which start with the first image.
+     *
+     * @param servingLoops the loops of the shards and of the client connections
+     * @param replicaCheck takes whether the controller is lost, marks the replicas that are cut off from their ISR too, and
+     *     returns whether there is any
+     */
+    public BrokerHealth(
+            NodeEnvironment environment,
+            int brokerId,
+            MetadataClient metadataClient,
+            List<EventLoop> servingLoops,
+            Function<Boolean, CompletableFuture<Boolean>> replicaCheck) {
+        this.brokerId = brokerId;
+        this.metadataClient = metadataClient;
+        this.loop = metadataClient.getEventLoop();
+        this.watchdog = new LoopWatchdog(servingLoops);
+        this.peers = new PeerMonitor(environment.network(), loop, brokerId, metadataClient::isConnected);
+        this.replicaCheck = replicaCheck;
+        environment
+                .metrics()
+                .registerGauge(
+                        "replication_unreachable_peers",
+                        "Active brokers whose replication port does not answer this broker",
+                        () -> condition.unreachableBrokerIds().size());
+    }
+
+    /** Returns the service that answers the probes of other brokers. It directly follows those of replication. */
+    public Network.Service createProbeService() {
+        return new Network.Service(loop, peers::acceptProbe);
+    }
+
+    /** Passes each image. Called on the metadata client's loop. */
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
+    public void updateImage(MetadataImage newImage) {
+        if (image == null) {
+            loop.schedule(TICK_INTERVAL, this::handleTick);
+        } else {
+            IsrChangeLog.logChanges(brokerId, image, newImage);
+        }
+        if (image == null || image.brokers() != newImage.brokers()) {
+            peers.updateBrokers(newImage.brokers());
+        }
+        image = newImage;
+    }
+
+    public List<Integer> getUnreachableBrokerIds() {
+        return condition.unreachableBrokerIds();
+    }
+
+    public Isolation getIsolation() {
+        return isolation;
+    }
+
+    /** Returns why the broker cannot serve its clients or lead. It does not depend on any shard. */
+    public Optional<String> findFailure() {
+        BrokerCondition current = condition;
+        if (current.isBlocked()) {
+            return Optional.of("an event loop is blocked for %d ms".formatted(current.blockedMs()));
+        }
+        if (ownPortUnreachable) {
+            return Optional.of("no other broker can reach the replication port");
+        }
+        return switch (isolation) {
+            case NONE -> Optional.empty();
+            case POSSIBLE ->
+                Optional.of(
+                        "the broker reaches neither an active controller nor the other replicas of some partitions");
+            case CERTAIN -> Optional.of("the broker is cut off from the active controller");
+        };
+    }
+
+    private void handleTick() {
+        loop.schedule(TICK_INTERVAL, this::handleTick);
+        BrokerCondition previous = condition;
+        condition = new BrokerCondition(
+                (int) Math.min(watchdog.onTick() * TICK_INTERVAL.toMillis(), Integer.MAX_VALUE),
+                peers.onTick(previous.unreachableBrokerIds()));
+        if (!condition.equals(previous)) {
+            metadataClient.reportCondition(condition);
+        }
+        if (condition.isBlocked() && !previous.isBlocked()) {
+            LOG.warn("An event loop is blocked for {} ms; the controller may fence this broker", condition.blockedMs());
+        } else if (previous.isBlocked() && !condition.isBlocked()) {
+            LOG.info("The event loop that was blocked for {} ms runs again", previous.blockedMs());
+        }
+        ownPortUnreachable = peers.isOwnPortUnreachable();
+        updateIsolation();
+    }
+
+    private void updateIsolation() {
+        disconnectedTicks = metadataClient.isConnected() ? 0 : disconnectedTicks + 1;
+        boolean controllerLost = disconnectedTicks >= CONTROLLER_LOST_TICKS;
+        if (!checkingReplicas && (controllerLost ? disconnectedTicks % REPLICA_CHECK_TICKS == 0 : hasCutOffReplica)) {
+            checkingReplicas = true;
+            loop.handleCompletion(
+                    replicaCheck.apply(controllerLost),
+                    found -> {
+                        checkingReplicas = false;
+                        hasCutOffReplica = found;
+                    },
+                    _ -> checkingReplicas = false);
+        }
+        Isolation current = Isolation.NONE;
+        if (controllerLost && peers.hasPeerWithSession()) {
+            current = Isolation.CERTAIN;
+        } else if (controllerLost && hasCutOffReplica) {
+            current = Isolation.POSSIBLE;
+        }
+        if (current != isolation) {
+            isolation = current;
+            if (current == Isolation.NONE) {
+                LOG.info("The broker no longer redirects its clients");
+            } else {
+                LOG.warn(
+                        "The broker may be cut off from its cluster (isolation={}), and redirects its clients",
+                        current);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.tierlog.broker.health;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Network;
+import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.BrokerRegistration;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Probes the replication ports of the other active brokers, and answers their probes. Owned by the metadata client's loop. */
+final class PeerMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+
+    /** Longer than a {@link PeerProbe} keeps its connection. */
+    private static final Duration MAX_CONNECTION_DURATION = Duration.ofMinutes(1);
+
+    private final Network network;
+    private final EventLoop loop;
+    private final int brokerId;
+    private final BooleanSupplier hasSession;
+    private final Map<Integer, PeerProbe> probes = new TreeMap<>();
+
+    PeerMonitor(Network network, EventLoop loop, int brokerId, BooleanSupplier hasSession) {
+        this.network = network;
+        this.loop = loop;
+        this.brokerId = brokerId;
+        this.hasSession = hasSession;
+    }
+
+    void updateBrokers(Map<Integer, BrokerRegistration> brokers) {
+        probes.values().removeIf(probe -> {
+            BrokerRegistration current = brokers.get(probe.getPeer().brokerId());
+            boolean ended = current == null
+                    || current.status() != BrokerRegistration.Status.ACTIVE
+                    || current.brokerEpoch() != probe.getPeer().brokerEpoch();
+            if (ended) {
+                probe.onClosed();
+            }
+            return ended;
+        });
+        for (BrokerRegistration broker : brokers.values()) {
+            if (broker.brokerId() != brokerId && broker.status() == BrokerRegistration.Status.ACTIVE) {
+                probes.computeIfAbsent(broker.brokerId(), _ -> new PeerProbe(network, loop, brokerId, broker));
+            }
+        }
+    }
+
+    /** Advances the probes and returns the unreachable brokers; the differences from {@code previousIds} are logged. */
+    List<Integer> onTick(List<Integer> previousIds) {
+        List<Integer> unreachableIds = new ArrayList<>();
+        probes.forEach((peerId, probe) -> {
+            probe.onTick();
+            Endpoint address = probe.getPeer().replicationAddress();
+            if (probe.isUnreachable()) {
+                unreachableIds.add(peerId);
+                if (!previousIds.contains(peerId)) {
+                    LOG.warn("The replication port {} of brokerId={} is unreachable", address, peerId);
+                }
+            } else if (previousIds.contains(peerId)) {
+                LOG.info("The replication port {} of brokerId={} is reachable again", address, peerId);
+            }
+        });
+        return List.copyOf(unreachableIds);
+    }
+
+    boolean hasPeerWithSession() {
+        return streamAnsweringPeers().anyMatch(PeerProbe::hasPeerSession);
+    }
+
+    /** Returns whether some peers answer, and none of them can reach this broker's replication port. */
+    boolean isOwnPortUnreachable() {
+        return streamAnsweringPeers().findAny().isPresent()
+                && streamAnsweringPeers().noneMatch(PeerProbe::isReachedByPeer);
+    }
+
+    ConnectionHandler acceptProbe(Connection connection) {
+        // The timer closes the connection of a peer that has lost its power.
+        Timer timer = loop.schedule(MAX_CONNECTION_DURATION, connection::close);
+        return new ConnectionHandler() {
+            @Override
+            public void onFrame(ByteBuf request) {
+                if (request.readableBytes() == Integer.BYTES) {
+                    PeerProbe probe = probes.get(request.readInt());
+                    connection.send(PeerProbe.createResponse(
+                            brokerId, hasSession.getAsBoolean(), probe == null || !probe.isUnreachable()));
+                }
+            }
+
+            @Override
+            public void onClosed() {
+                timer.cancel();
+            }
+        };
+    }
+
+    private Stream<PeerProbe> streamAnsweringPeers() {
+        return probes.values().stream().filter(PeerProbe::hasRecentResponse);
+    }
+}

@@ -1,0 +1,107 @@
+package io.tierlog.broker.health;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.io.Connection;
+import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Network;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.replication.ShardReplication;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tests whether the replication port of one start of another broker answers. A request holds the sender's broker id. A
+ * response holds the responder's broker id, whether it has a controller session, and whether the sender's port answers it.
+ * Owned by the metadata client's loop.
+ */
+final class PeerProbe implements ConnectionHandler {
+    private static final int RESPONSE_BYTES = 6;
+
+    /** A firewall can pass established connections and drop new ones, so a connection is replaced after this time. */
+    private static final int CONNECTION_TICKS = 150;
+
+    private static final int REQUEST_TICKS = 5;
+    private static final int TIMEOUT_TICKS = 15;
+
+    private final Network network;
+    private final EventLoop loop;
+    private final int ownBrokerId;
+    private final BrokerRegistration peer;
+    private @Nullable Connection connection;
+    private int tickCount;
+    private int connectionTicks;
+    private int silentTicks;
+    private boolean answered;
+    private boolean peerHasSession;
+    private boolean peerReachesThisBroker;
+
+    PeerProbe(Network network, EventLoop loop, int ownBrokerId, BrokerRegistration peer) {
+        this.network = network;
+        this.loop = loop;
+        this.ownBrokerId = ownBrokerId;
+        this.peer = peer;
+    }
+
+    static ByteBuf createResponse(int brokerId, boolean hasSession, boolean reachesSender) {
+        return Unpooled.buffer(RESPONSE_BYTES)
+                .writeInt(brokerId)
+                .writeBoolean(hasSession)
+                .writeBoolean(reachesSender);
+    }
+
+    BrokerRegistration getPeer() {
+        return peer;
+    }
+
+    boolean isUnreachable() {
+        return silentTicks >= TIMEOUT_TICKS;
+    }
+
+    /** Returns whether {@link #hasPeerSession} and {@link #isReachedByPeer} come from a recent response. */
+    boolean hasRecentResponse() {
+        return answered && !isUnreachable();
+    }
+
+    boolean hasPeerSession() {
+        return peerHasSession;
+    }
+
+    boolean isReachedByPeer() {
+        return peerReachesThisBroker;
+    }
+
+    void onTick() {
+        silentTicks = Math.min(silentTicks + 1, TIMEOUT_TICKS);
+        if (++connectionTicks >= (isUnreachable() ? TIMEOUT_TICKS : CONNECTION_TICKS)) {
+            onClosed();
+        }
+        if (tickCount++ % REQUEST_TICKS == 0) {
+            if (connection == null) {
+                connectionTicks = 0;
+                connection = network.connect(
+                        peer.replicationAddress(), ShardReplication.countServices(peer.shardCount()), loop, this);
+            }
+            connection.send(Unpooled.copyInt(ownBrokerId));
+        }
+    }
+
+    @Override
+    public void onFrame(ByteBuf response) {
+        // Another broker answers if two of them advertise the same address.
+        if (response.readableBytes() == RESPONSE_BYTES && response.readInt() == peer.brokerId()) {
+            silentTicks = 0;
+            answered = true;
+            peerHasSession = response.readBoolean();
+            peerReachesThisBroker = response.readBoolean();
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.health;
+
+import org.jspecify.annotations.NullMarked;
