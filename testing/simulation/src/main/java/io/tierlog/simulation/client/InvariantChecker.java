@@ -196,13 +196,24 @@ public final class InvariantChecker {
 
     private void recordGaps(Observation observation, RemoteLog remoteLog) {
         for (OffsetRange gap : remoteLog.gaps()) {
-            if (!observation.commits.getGaps().contains(gap)) {
+            if (observation.commits.getGaps().contains(gap)) {
+                continue;
+            }
+            if (isSuperseded(observation, gap, remoteLog)) {
+                observation.commits.addGap(gap);
+            } else {
                 LOG.info("partition={} has gap={}", observation.history.getPartitionId(), gap);
                 survivalCheck.checkGap(observation.history.getPartitionId(), gap);
                 observation.commits.addGap(gap);
                 observation.history.addGap(gap);
             }
         }
+    }
+
+    /** A checkpoint of the offsets topic replaces the records before it; the committers check that it has their offsets. */
+    private static boolean isSuperseded(Observation observation, OffsetRange gap, RemoteLog remoteLog) {
+        return gap.endOffset() <= Math.min(remoteLog.getObsoleteEndOffset(), observation.commits.getEndOffset())
+                && gap.endOffset() <= Math.max(remoteLog.logStartOffset(), observation.history.getDeletableEndOffset());
     }
 
     private TopicConfig getConfig(Observation observation) {
@@ -292,7 +303,7 @@ public final class InvariantChecker {
             }
             // A segment that is committed below the log start offset leaves the chain in the same entry.
             history.checkCondition(
-                    segment.startOffset() == expectedOffset
+                    segment.startOffset() == observation.commits.skipGaps(expectedOffset)
                             || (segment.startOffset() > expectedOffset
                                     && segment.startOffset() <= remoteLog.logStartOffset()),
                     "One remote chain: %s was committed at remoteEndOffset=%d",
@@ -303,8 +314,12 @@ public final class InvariantChecker {
                     "One remote chain: %s is above committedOffset=%d",
                     segment,
                     observation.commits.getEndOffset());
+            // A recovery adds the complete objects of earlier leaders, whose records SurvivalCheck has compared.
             history.checkCondition(
-                    segment.uploaderEpoch() == previous.state().leaderEpoch(),
+                    segment.uploaderEpoch() == previous.state().leaderEpoch()
+                            || previousLog.detachedSegments().stream()
+                                    .anyMatch(detached -> detached.segmentId().equals(segment.segmentId()))
+                            || !previous.state().hasWritableLeader(),
                     "Fencing: %s was committed in leaderEpoch=%d",
                     segment,
                     previous.state().leaderEpoch());

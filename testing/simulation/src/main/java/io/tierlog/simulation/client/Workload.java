@@ -94,8 +94,10 @@ public final class Workload {
 
     /** Requests one more partition, without waiting for it. */
     public void requestPartition() {
-        requestedPartitionCount = Math.min(MAX_PARTITION_COUNT, partitions.size() + 1);
-        createRequestedPartitions();
+        if (discovering) {
+            requestedPartitionCount = Math.min(MAX_PARTITION_COUNT, partitions.size() + 1);
+            createRequestedPartitions();
+        }
     }
 
     /** Repeats the request of {@link #requestPartition}. */
@@ -123,9 +125,8 @@ public final class Workload {
         probers.forEach(OffsetProber::startProbing);
     }
 
-    /** Runs until the cluster is healthy and every client has finished its work. No fault may be active. */
-    public void finishClients() {
-        // An earlier request with an unknown outcome must not add a partition later.
+    /** Runs until the requested partitions exist, so that no request adds one later, and ends such requests. */
+    public void finishPartitionCreation() {
         simulation.runUntil(() -> {
             if (creation.isDone() && !hasRequestedPartitions()) {
                 createRequestedPartitions();
@@ -134,6 +135,11 @@ public final class Workload {
         });
         discoverPartitions();
         discovering = false;
+    }
+
+    /** Runs until the cluster is healthy and every client has finished its work. No fault may be active. */
+    public void finishClients() {
+        finishPartitionCreation();
         producers.forEach(SimulatedProducer::stopProducing);
         replayConsumers.forEach(SimulatedConsumer::stopConsuming);
         simulation.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isIdle));

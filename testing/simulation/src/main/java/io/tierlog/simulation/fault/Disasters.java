@@ -88,8 +88,10 @@ public final class Disasters {
         }
         // Each old disk must lack a record of every partition whose loss the cluster has to notice.
         faults.stopFaults();
+        operator.undrainBrokers();
+        workload.finishPartitionCreation();
         cluster.waitUntilHealthy();
-        List.copyOf(workload.getPartitions()).forEach(partitionId -> workload.produceBatches(partitionId, 1));
+        workload.getPartitions().forEach(partitionId -> workload.produceBatches(partitionId, 1));
         workload.getCommitters().forEach(SimulatedCommitter::awaitCommit);
         simulation.runFor(UNNOTICED_LOSS_LIMIT);
         prepareDisaster();
