@@ -105,7 +105,7 @@ public final class Broker {
                     metadataClient,
                     rangeReader,
                     retainedCopies,
-                    shardTiering::getDiskPressure,
+                    tiering.getDiskBudget(),
                     config.replicationCompression());
             shards.add(new Shard(index, config, environment, loop, logStore, shardTiering, replication, fetchMemory));
         }

@@ -19,6 +19,7 @@ import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.replication.leader.ShardLeaders;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.repair.SegmentRepairer;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import java.io.IOException;
@@ -26,7 +27,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +71,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     private final EventLoop loop;
     private final ClusterView cluster;
     private final ControllerClient controller;
-    private final DoubleSupplier diskPressure;
+    private final DiskBudget diskBudget;
     private final ShardLeaders leaders;
     private final ShardFollowers followers;
     private final RetainedCopies retainedCopies;
@@ -94,7 +94,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             EventLoop loop,
             ClusterView cluster,
             ControllerClient controller,
-            DoubleSupplier diskPressure,
+            DiskBudget diskBudget,
             ShardLeaders leaders,
             ShardFollowers followers,
             RetainedCopies retainedCopies,
@@ -108,7 +108,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         this.loop = loop;
         this.cluster = cluster;
         this.controller = controller;
-        this.diskPressure = diskPressure;
+        this.diskBudget = diskBudget;
         this.leaders = leaders;
         this.followers = followers;
         this.retainedCopies = retainedCopies;
@@ -298,10 +298,12 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     }
 
     @Override
-    public boolean isDiskFullOutsideIsr() {
-        return diskPressure.getAsDouble() >= 1
+    public boolean checkSpace(int sizeBytes) {
+        // No leader throttles its producers for a replica outside the ISR.
+        boolean backlogAtLimit = diskBudget.getPressure() >= 1
                 && topic.getPolicy().throttlesWrites()
                 && !getState().isr().contains(cluster.getBrokerId());
+        return !backlogAtLimit && diskBudget.checkSpace(sizeBytes);
     }
 
     private void awaitLogChange(CompletableFuture<?> change, Runnable nextStep, Consumer<Throwable> onFailure) {

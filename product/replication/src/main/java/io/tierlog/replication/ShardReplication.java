@@ -21,13 +21,13 @@ import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.replication.repair.PeerReads;
 import io.tierlog.replication.repair.RepairSource;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of one shard and its streams to other brokers. Owned by the shard's event loop. */
@@ -37,7 +37,7 @@ public final class ShardReplication {
     private final LogStore logStore;
     private final ControllerClient controller;
     private final RangeReader rangeReader;
-    private final DoubleSupplier diskPressure;
+    private final DiskBudget diskBudget;
     private final ClusterView cluster;
     private final Pacing pacing = new Pacing();
     private final ShardLeaders leaders;
@@ -50,7 +50,7 @@ public final class ShardReplication {
     /**
      * Creates the replication of the shard that {@code loop} runs.
      *
-     * @param diskPressure this broker's disk pressure, which followers report to their leaders
+     * @param diskBudget this broker's disk space, whose pressure followers report to their leaders
      * @param compressesBetweenRacks whether frames for followers in other racks are compressed
      */
     public ShardReplication(
@@ -61,14 +61,14 @@ public final class ShardReplication {
             ControllerClient controller,
             RangeReader rangeReader,
             RetainedCopies retainedCopies,
-            DoubleSupplier diskPressure,
+            DiskBudget diskBudget,
             boolean compressesBetweenRacks) {
         this.environment = environment;
         this.loop = loop;
         this.logStore = logStore;
         this.controller = controller;
         this.rangeReader = rangeReader;
-        this.diskPressure = diskPressure;
+        this.diskBudget = diskBudget;
         this.cluster = new ClusterView(brokerId);
         this.retainedCopies = retainedCopies;
         this.unassignedLogs = new UnassignedLogs(cluster, controller, retainedCopies);
@@ -80,11 +80,11 @@ public final class ShardReplication {
                 controller,
                 rangeReader,
                 pacing,
-                diskPressure,
+                diskBudget,
                 compressesBetweenRacks ? codec : null,
                 this::findLeader);
         this.peerReads = new PeerReads(environment, loop, cluster);
-        this.followers = new ShardFollowers(environment, loop, cluster, logStore, pacing, codec, diskPressure);
+        this.followers = new ShardFollowers(environment, loop, cluster, logStore, pacing, codec, diskBudget);
     }
 
     /** Returns the services of the replication listener: the pull services of all shards, then their repair services. */
@@ -122,7 +122,7 @@ public final class ShardReplication {
                 loop,
                 cluster,
                 controller,
-                diskPressure,
+                diskBudget,
                 leaders,
                 followers,
                 retainedCopies,
@@ -149,6 +149,10 @@ public final class ShardReplication {
     /** Returns whether any follower reports disk pressure. */
     public boolean hasFollowerDiskPressure() {
         return leaders.hasFollowerDiskPressure();
+    }
+
+    public DiskBudget getDiskBudget() {
+        return diskBudget;
     }
 
     /** Advances the timeouts of the streams and of the leaders that have unfinished work. */

@@ -17,11 +17,11 @@ import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.FrameCompressor;
 import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.PullProtocol;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LogStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +44,7 @@ final class FollowerStream implements ConnectionHandler {
     private final LogStore logStore;
     private final Pacing pacing;
     private final ZstdCodec codec;
-    private final DoubleSupplier diskPressure;
+    private final DiskBudget diskBudget;
     private final LongSupplier connectionNumbers;
     private final Endpoint address;
     private final int leaderShardIndex;
@@ -71,7 +71,7 @@ final class FollowerStream implements ConnectionHandler {
             LogStore logStore,
             Pacing pacing,
             ZstdCodec codec,
-            DoubleSupplier diskPressure,
+            DiskBudget diskBudget,
             LongSupplier connectionNumbers,
             Endpoint address,
             int leaderShardIndex) {
@@ -81,7 +81,7 @@ final class FollowerStream implements ConnectionHandler {
         this.logStore = logStore;
         this.pacing = pacing;
         this.codec = codec;
-        this.diskPressure = diskPressure;
+        this.diskBudget = diskBudget;
         this.connectionNumbers = connectionNumbers;
         this.address = address;
         this.leaderShardIndex = leaderShardIndex;
@@ -196,7 +196,7 @@ final class FollowerStream implements ConnectionHandler {
                     .writeByte(PullProtocol.PULL)
                     .writeInt(consumedBytes)
                     .writeLong(receivedProbe)
-                    .writeFloat((float) diskPressure.getAsDouble());
+                    .writeFloat(diskBudget.getPressure());
             frame = null;
             consumedBytes = 0;
             ticksSinceSend = 0;

@@ -21,8 +21,8 @@ public final class PartitionFollower {
         /** Subscribes again after a delay. */
         void restartRoleLater();
 
-        /** Returns whether the disk is full although no leader throttles its producers for this replica. */
-        boolean isDiskFullOutsideIsr();
+        /** Returns whether the disk budget allows this replica to copy {@code sizeBytes} of batches. */
+        boolean checkSpace(int sizeBytes);
 
         void onCommitted();
 
@@ -80,7 +80,7 @@ public final class PartitionFollower {
         if (log.getLastEpoch() == LogPosition.NO_EPOCH) {
             throw new CorruptDataException("Batches precede the first marker of partition=" + log.getPartitionId());
         }
-        if (replica.isDiskFullOutsideIsr()) {
+        if (!replica.checkSpace(batches.readableBytes())) {
             replica.restartRoleLater();
             return;
         }

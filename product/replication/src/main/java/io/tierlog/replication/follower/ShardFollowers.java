@@ -7,12 +7,12 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.Pacing;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.DoubleSupplier;
 
 /** The streams on which one shard follows its leaders. Owned by the shard's event loop. */
 public final class ShardFollowers {
@@ -25,7 +25,7 @@ public final class ShardFollowers {
     private final LogStore logStore;
     private final Pacing pacing;
     private final ZstdCodec codec;
-    private final DoubleSupplier diskPressure;
+    private final DiskBudget diskBudget;
     private final Map<StreamKey, FollowerStream> streams = new LinkedHashMap<>();
     private long lastConnectionNumber;
 
@@ -36,14 +36,14 @@ public final class ShardFollowers {
             LogStore logStore,
             Pacing pacing,
             ZstdCodec codec,
-            DoubleSupplier diskPressure) {
+            DiskBudget diskBudget) {
         this.environment = environment;
         this.loop = loop;
         this.cluster = cluster;
         this.logStore = logStore;
         this.pacing = pacing;
         this.codec = codec;
-        this.diskPressure = diskPressure;
+        this.diskBudget = diskBudget;
     }
 
     /** Creates a follower of the writable leader in {@code state}. */
@@ -59,7 +59,7 @@ public final class ShardFollowers {
                         logStore,
                         pacing,
                         codec,
-                        diskPressure,
+                        diskBudget,
                         () -> ++lastConnectionNumber,
                         leader.replicationAddress(),
                         shardIndex));

@@ -1,5 +1,6 @@
 package io.tierlog.replication.leader;
 
+import io.tierlog.storage.DiskBudget;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one follower in one leader epoch. Owned by the shard's event loop. */
@@ -77,6 +78,10 @@ final class FollowerProgress {
             lagTicks++;
             targetProbe = Math.min(targetProbe, pendingProbe);
         }
+    }
+
+    boolean hasFullDisk() {
+        return link != null && link.getDiskPressure() == DiskBudget.FULL_PRESSURE;
     }
 
     int getLagTicks() {

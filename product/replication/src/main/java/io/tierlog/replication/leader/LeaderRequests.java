@@ -46,14 +46,14 @@ final class LeaderRequests {
         if (!resignationBackoff.tryResign(stalledTicks)) {
             return false;
         }
-        LOG.debug(
-                "Resigning from partition={} (leaderEpoch={}): no commit for {} ticks",
-                partitionId,
-                leaderEpoch,
-                stalledTicks);
+        resignLeadership(partitionId, leaderEpoch, "no commit for %d ticks".formatted(stalledTicks));
+        return true;
+    }
+
+    void resignLeadership(PartitionId partitionId, int leaderEpoch, String reason) {
+        LOG.info("Resigning from partition={} (leaderEpoch={}): {}", partitionId, leaderEpoch, reason);
         resignationCount.increment();
         controller.sendRequest(new ControllerRequest.ResignLeadership(partitionId, leaderEpoch));
-        return true;
     }
 
     void withdrawReplica(PartitionId partitionId, int leaderEpoch, int brokerId) {

@@ -12,12 +12,12 @@ import io.tierlog.replication.copies.CommittedLogReporter;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.TickQueue;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,8 @@ public final class PartitionLeader implements Leadership {
     /** A caller that waits until every required follower has answered {@code probe}. */
     private record Confirmation(long probe, CompletableFuture<Void> result) {}
 
+    private static final int COMMIT_STALL_TICKS = 10;
+
     private final LocalLog log;
     private final int leaderEpoch;
     private final CommitState commitState;
@@ -38,7 +40,7 @@ public final class PartitionLeader implements Leadership {
     private final Pacing pacing;
     private final ProbeCounter probes;
     private final TickQueue ticks;
-    private final DoubleSupplier diskPressure;
+    private final DiskBudget diskBudget;
     private final Consumer<PartitionLeader> subscriptionSource;
     private final Runnable commitListener;
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(0);
@@ -46,6 +48,7 @@ public final class PartitionLeader implements Leadership {
     private long remoteEndOffset;
     private boolean proposalInFlight;
     private boolean tickRequested;
+    private boolean resignedInTick;
     private boolean stopped;
     private int stalledTicks;
 
@@ -65,7 +68,7 @@ public final class PartitionLeader implements Leadership {
             Pacing pacing,
             ProbeCounter probes,
             TickQueue ticks,
-            DoubleSupplier diskPressure,
+            DiskBudget diskBudget,
             Consumer<PartitionLeader> subscriptionSource,
             Runnable commitListener) {
         PartitionState state = partition.state();
@@ -85,7 +88,7 @@ public final class PartitionLeader implements Leadership {
         this.pacing = pacing;
         this.probes = probes;
         this.ticks = ticks;
-        this.diskPressure = diskPressure;
+        this.diskBudget = diskBudget;
         this.subscriptionSource = subscriptionSource;
         this.commitListener = commitListener;
     }
@@ -109,16 +112,42 @@ public final class PartitionLeader implements Leadership {
         return commitState.hasMinimumIsr();
     }
 
-    /** Returns the highest disk pressure among this broker and the followers that commits wait for. */
+    /**
+     * Returns the highest disk pressure among this broker and the followers that commits wait for. Followers with a full disk
+     * are ignored if the ISR keeps its minimum size without them: they refuse the next batch, and are removed.
+     */
     public float getDiskPressure() {
-        float pressure = (float) diskPressure.getAsDouble();
-        for (FollowerProgress follower : commitState.getRequiredFollowers()) {
+        float pressure = diskBudget.getPressure();
+        int memberCountWithSpace = 1;
+        FollowerProgress[] followers = commitState.getRequiredFollowers();
+        for (FollowerProgress follower : followers) {
             FollowerLink link = follower.getLink();
-            if (link != null) {
-                pressure = Math.max(pressure, link.getDiskPressure());
+            if (!follower.hasFullDisk()) {
+                memberCountWithSpace++;
+                pressure = link == null ? pressure : Math.max(pressure, link.getDiskPressure());
             }
         }
-        return pressure;
+        return memberCountWithSpace <= followers.length
+                        && memberCountWithSpace < commitState.getState().minIsrSize()
+                ? DiskBudget.FULL_PRESSURE
+                : pressure;
+    }
+
+    /** Returns whether the ISR is too small to commit, or has committed nothing for a second although it should. */
+    public boolean isCommitStalled() {
+        return stalledTicks >= COMMIT_STALL_TICKS || !hasMinimumIsr();
+    }
+
+    /** Requests another leader if an in-sync follower accepts writes. */
+    public void resignForFullDisk() {
+        boolean followerHasSpace = Arrays.stream(commitState.getRequiredFollowers())
+                .map(FollowerProgress::getLink)
+                .anyMatch(link -> link != null && link.getDiskPressure() < 1);
+        if (followerHasSpace && !resignedInTick) {
+            resignedInTick = true;
+            requests.resignLeadership(log.getPartitionId(), leaderEpoch, "the disk is full");
+            requestTick();
+        }
     }
 
     /** Appends a validated batch, for which the log store has capacity, and offers it to the followers. */
@@ -357,6 +386,7 @@ public final class PartitionLeader implements Leadership {
 
     private void onTick() {
         tickRequested = false;
+        resignedInTick = false;
         if (stopped) {
             return;
         }

@@ -16,11 +16,11 @@ import io.tierlog.replication.protocol.FrameCompressor;
 import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.replication.protocol.TickQueue;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class ShardLeaders {
     private final ClusterView cluster;
     private final RangeReader rangeReader;
     private final Pacing pacing;
-    private final DoubleSupplier diskPressure;
+    private final DiskBudget diskBudget;
     private final @Nullable ZstdCodec crossRackCodec;
     private final Function<PartitionId, @Nullable PartitionLeader> leaderLookup;
     private final LeaderRequests requests;
@@ -52,7 +52,7 @@ public final class ShardLeaders {
             ControllerClient controller,
             RangeReader rangeReader,
             Pacing pacing,
-            DoubleSupplier diskPressure,
+            DiskBudget diskBudget,
             @Nullable ZstdCodec crossRackCodec,
             Function<PartitionId, @Nullable PartitionLeader> leaderLookup) {
         this.environment = environment;
@@ -60,7 +60,7 @@ public final class ShardLeaders {
         this.cluster = cluster;
         this.rangeReader = rangeReader;
         this.pacing = pacing;
-        this.diskPressure = diskPressure;
+        this.diskBudget = diskBudget;
         this.crossRackCodec = crossRackCodec;
         this.leaderLookup = leaderLookup;
         this.requests = new LeaderRequests(loop, controller, environment.metrics());
@@ -80,7 +80,7 @@ public final class ShardLeaders {
                 pacing,
                 probes,
                 ticks,
-                diskPressure,
+                diskBudget,
                 this::attachSubscriptions,
                 commitListener);
     }
