@@ -29,12 +29,8 @@ public record ControllerConfig(
         return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20);
     }
 
-    /** Returns the default timeouts with tiny sizes, so that a simulation reaches every limit. */
-    public static ControllerConfig createTiny(Endpoint listenAddress) {
-        return createWithSizes(listenAddress, 8, 4096, 512);
-    }
-
-    private static ControllerConfig createWithSizes(
+    /** Returns the default timeouts with other size limits. */
+    public static ControllerConfig createWithSizes(
             Endpoint listenAddress, int maxProposalsPerEntry, int deltaHistoryBytes, int snapshotChunkBytes) {
         return new ControllerConfig(
                 listenAddress,

@@ -26,14 +26,4 @@ public record CoordinatorConfig(
                 100_000,
                 maxBrokerStateBytes);
     }
-
-    /** Returns settings with which a short simulation has fragmented entries and checkpoints of several entries. */
-    public static CoordinatorConfig createTiny() {
-        return new CoordinatorConfig(
-                GroupConfig.createDefault(),
-                new GroupCheckpointer.Policy(4 << 10, Duration.ofMinutes(1), 4),
-                256,
-                1_000,
-                192 << 20);
-    }
 }

@@ -176,7 +176,7 @@ class ClassicProtocolTest {
     @Test
     void convergesAfterRandomRequestsAndFailovers() {
         for (int seed = 0; seed < 40; seed++) {
-            broker = new FakeBroker(seed, CoordinatorConfig.createTiny());
+            broker = new FakeBroker(seed, FakeBroker.createCoordinatorConfig());
             Random random = new Random(seed);
             List<Member> members = IntStream.range(0, 5)
                     .mapToObj(index -> new Member(index < 2 ? "instance-" + index : null, "eager"))

@@ -206,7 +206,7 @@ class CommittedOffsetTest {
     void losesNoAcknowledgedOffsetUnderRandomFaults() {
         int truncatedLogCount = 0;
         for (int seed = 0; seed < 40; seed++) {
-            FakeBroker faulty = new FakeBroker(seed, CoordinatorConfig.createTiny());
+            FakeBroker faulty = new FakeBroker(seed, FakeBroker.createCoordinatorConfig());
             Random random = new Random(seed);
             long[] sentOffsets = new long[12];
             long[] knownOffsets = new long[12];

@@ -234,7 +234,7 @@ class ConsumerProtocolTest {
 
     @Test
     void expiresDeadMemberDespiteFrequentFailovers() {
-        broker = new FakeBroker(1, CoordinatorConfig.createTiny());
+        broker = new FakeBroker(1, FakeBroker.createCoordinatorConfig());
         Member dead = new Member(null);
         Member live = new Member(null);
         reconcileMembers(List.of(dead, live));
@@ -299,7 +299,7 @@ class ConsumerProtocolTest {
     @Test
     void neverGivesPartitionTwoOwnersAndConverges() {
         for (int seed = 0; seed < 40; seed++) {
-            broker = new FakeBroker(seed, CoordinatorConfig.createTiny());
+            broker = new FakeBroker(seed, FakeBroker.createCoordinatorConfig());
             Random random = new Random(seed);
             List<Member> members = new ArrayList<>(List.of(new Member(null)));
             int depotPartitionCount = 0;

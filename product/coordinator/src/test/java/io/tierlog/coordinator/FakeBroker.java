@@ -6,6 +6,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
@@ -72,11 +73,11 @@ final class FakeBroker implements CoordinatorHost {
     private int leaderEpoch;
 
     FakeBroker() {
-        this(1, CoordinatorConfig.createTiny());
+        this(1, createCoordinatorConfig());
     }
 
     static CoordinatorConfig createConfigWithLimits(int maxMemberCount, long maxStateBytes) {
-        CoordinatorConfig config = CoordinatorConfig.createTiny();
+        CoordinatorConfig config = createCoordinatorConfig();
         GroupConfig groups = config.groups();
         return new CoordinatorConfig(
                 new GroupConfig(
@@ -366,5 +367,15 @@ final class FakeBroker implements CoordinatorHost {
             image = next;
             imageListener.run();
         });
+    }
+
+    /** Returns settings with which a short test has fragmented entries and checkpoints of several entries. */
+    static CoordinatorConfig createCoordinatorConfig() {
+        return new CoordinatorConfig(
+                GroupConfig.createDefault(),
+                new GroupCheckpointer.Policy(4 << 10, Duration.ofMinutes(1), 4),
+                256,
+                1_000,
+                192 << 20);
     }
 }

@@ -54,28 +54,6 @@ public record StorageConfig(
                 budget.heap().producerStateBytes());
     }
 
-    /** Returns tiny sizes, with which a simulation reaches every limit after a few small batches. */
-    public static StorageConfig createTiny(Path directory, int shardCount, Duration producerExpiration) {
-        return new StorageConfig(
-                directory,
-                shardCount,
-                new WalConfig(
-                        /* tailCacheBytes= */ 64 * KIB,
-                        /* fileBytes= */ 32 * KIB,
-                        /* checkpointBytes= */ 128 * KIB,
-                        /* checkpointInterval= */ Duration.ofSeconds(10),
-                        /* bypassBytes= */ 2 * KIB),
-                new SegmentFileConfig(
-                        /* ioBufferBytes= */ 8 * KIB,
-                        /* indexIntervalBytes= */ 512,
-                        /* maxOpenFiles= */ 4,
-                        /* flushDelay= */ Duration.ofSeconds(2)),
-                new SpareFileConfig(
-                        /* minFileBytes= */ KIB, /* maxBytes= */ 256 * KIB, /* expiration= */ Duration.ofSeconds(10)),
-                producerExpiration,
-                /* producerStateBytes= */ 4 * MIB);
-    }
-
     /** Returns the largest batch that the tail cache accepts: 16 MiB or more with the production defaults. */
     public int getMaxAppendBytes() {
         return wal.tailCacheBytes() / 4;

@@ -56,7 +56,7 @@ class RealDiskTest {
             try (SystemEnvironment system = SystemEnvironment.create(fatalErrors::add)) {
                 NodeEnvironment environment = system.getEnvironment();
                 EventLoop loop = environment.threads().createEventLoop("shard");
-                StorageConfig config = StorageConfig.createTiny(directory, shardCount, Duration.ofDays(1));
+                StorageConfig config = SimulatedStorage.createStorageConfig(directory, shardCount, Duration.ofDays(1));
                 LocalStorage storage = DiskStorage.open(environment, config, Collections.nCopies(shardCount, loop));
                 assertThat(storage.isDamaged()).isFalse();
                 List<LogWriter> writers = new ArrayList<>();

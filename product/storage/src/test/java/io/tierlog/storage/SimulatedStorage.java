@@ -45,7 +45,7 @@ final class SimulatedStorage {
 
     void restartNode() throws IOException {
         node.losePower();
-        storage = openStorage(node.start(), StorageConfig.createTiny(DIRECTORY, 1, PRODUCER_EXPIRATION));
+        storage = openStorage(node.start(), createStorageConfig(DIRECTORY, 1, PRODUCER_EXPIRATION));
         store = storage.getLogStore(0);
         log = store.openLog(PARTITION);
     }
@@ -98,5 +98,29 @@ final class SimulatedStorage {
                 .filter(path -> path.startsWith(DIRECTORY.resolve(directoryName))
                         && path.toString().endsWith(suffix))
                 .toList();
+    }
+
+    /** Returns sizes with which a few small batches reach every limit. */
+    static StorageConfig createStorageConfig(Path directory, int shardCount, Duration producerExpiration) {
+        return new StorageConfig(
+                directory,
+                shardCount,
+                new WalConfig(
+                        /* tailCacheBytes= */ 64 << 10,
+                        /* fileBytes= */ 32 << 10,
+                        /* checkpointBytes= */ 128 << 10,
+                        /* checkpointInterval= */ Duration.ofSeconds(10),
+                        /* bypassBytes= */ 2 << 10),
+                new SegmentFileConfig(
+                        /* ioBufferBytes= */ 8 << 10,
+                        /* indexIntervalBytes= */ 512,
+                        /* maxOpenFiles= */ 4,
+                        /* flushDelay= */ Duration.ofSeconds(2)),
+                new SpareFileConfig(
+                        /* minFileBytes= */ 1 << 10,
+                        /* maxBytes= */ 256 << 10,
+                        /* expiration= */ Duration.ofSeconds(10)),
+                producerExpiration,
+                /* producerStateBytes= */ 4 << 20);
     }
 }

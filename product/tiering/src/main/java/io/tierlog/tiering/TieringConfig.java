@@ -53,27 +53,4 @@ public record TieringConfig(
                         /* maxReadAheadBytes= */ 96 * MIB),
                 scrub);
     }
-
-    /**
-     * Returns sizes of a few KiB, with which short simulations reach every limit. The store must accept parts of {@link
-     * UploadConfig#partBytes}.
-     */
-    public static TieringConfig createTiny(Path dataDirectory, OptionalLong localCapacityBytes, ScrubConfig scrub) {
-        return new TieringConfig(
-                dataDirectory,
-                localCapacityBytes,
-                /* chunkBytes= */ 512,
-                new UploadConfig(
-                        /* partBytes= */ 2048,
-                        /* memoryBytes= */ 16 << 10,
-                        /* recentEntryCount= */ 2,
-                        /* pageEntryCount= */ 12),
-                new ColdReadConfig(
-                        /* maxRangeBytes= */ 2048,
-                        /* downloadMemoryBytes= */ 16 << 10,
-                        /* chunkCacheBytes= */ 32 << 10,
-                        /* indexCacheBytes= */ 8 << 10,
-                        /* maxReadAheadBytes= */ 8 << 10),
-                scrub);
-    }
 }

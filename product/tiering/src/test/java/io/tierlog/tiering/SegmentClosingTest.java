@@ -11,8 +11,8 @@ class SegmentClosingTest {
     @Test
     void closesOnlyAFewLargeSegmentsAtATimeUnderModeratePressure() {
         int partitionCount = 20;
-        TieringConfig config =
-                TieringConfig.createTiny(TestBroker.DIRECTORY, OptionalLong.of(4 << 20), ScrubConfig.DISABLED);
+        TieringConfig config = TieringFixture.createTieringConfig(
+                TestBroker.DIRECTORY, OptionalLong.of(4 << 20), ScrubConfig.DISABLED);
         TieringFixture fixture = new TieringFixture(1, "events", partitionCount, config);
         fixture.store.setOutage(true);
         for (int batchCount = 0; fixture.leader.shard.getDiskPressure() < 0.35; batchCount++) {

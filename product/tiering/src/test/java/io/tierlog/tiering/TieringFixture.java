@@ -15,11 +15,17 @@ import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.simulatedio.SimulatedObjectStore;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.SegmentFileConfig;
+import io.tierlog.storage.SpareFileConfig;
 import io.tierlog.storage.StorageConfig;
+import io.tierlog.storage.WalConfig;
 import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
+import io.tierlog.tiering.upload.UploadConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +68,7 @@ final class TieringFixture {
         random = simulation.getRandom();
         store = simulation.getObjectStore();
         store.getBucket().setMinimumPartBytes(config.uploads().partBytes());
-        storageConfig = StorageConfig.createTiny(TestBroker.DIRECTORY, 1, Duration.ofDays(7));
+        storageConfig = createStorageConfig(TestBroker.DIRECTORY, 1, Duration.ofDays(7));
         controller = new TestController(simulation);
         registerBroker();
         topicId = controller
@@ -76,7 +82,7 @@ final class TieringFixture {
     }
 
     static TieringConfig createTinyConfig(ScrubConfig scrub) {
-        return TieringConfig.createTiny(TestBroker.DIRECTORY, OptionalLong.empty(), scrub);
+        return createTieringConfig(TestBroker.DIRECTORY, OptionalLong.empty(), scrub);
     }
 
     void alterSettings(String... settings) {
@@ -265,5 +271,49 @@ final class TieringFixture {
             result.put(setting.split("=")[0], setting.split("=")[1]);
         }
         return result;
+    }
+
+    /** Returns sizes with which a few small batches reach every limit. */
+    static StorageConfig createStorageConfig(Path directory, int shardCount, Duration producerExpiration) {
+        return new StorageConfig(
+                directory,
+                shardCount,
+                new WalConfig(
+                        /* tailCacheBytes= */ 64 << 10,
+                        /* fileBytes= */ 32 << 10,
+                        /* checkpointBytes= */ 128 << 10,
+                        /* checkpointInterval= */ Duration.ofSeconds(10),
+                        /* bypassBytes= */ 2 << 10),
+                new SegmentFileConfig(
+                        /* ioBufferBytes= */ 8 << 10,
+                        /* indexIntervalBytes= */ 512,
+                        /* maxOpenFiles= */ 4,
+                        /* flushDelay= */ Duration.ofSeconds(2)),
+                new SpareFileConfig(
+                        /* minFileBytes= */ 1 << 10,
+                        /* maxBytes= */ 256 << 10,
+                        /* expiration= */ Duration.ofSeconds(10)),
+                producerExpiration,
+                /* producerStateBytes= */ 4 << 20);
+    }
+
+    /** Returns sizes with which small segments have several chunks, parts and pages. */
+    static TieringConfig createTieringConfig(Path dataDirectory, OptionalLong localCapacityBytes, ScrubConfig scrub) {
+        return new TieringConfig(
+                dataDirectory,
+                localCapacityBytes,
+                /* chunkBytes= */ 512,
+                new UploadConfig(
+                        /* partBytes= */ 2048,
+                        /* memoryBytes= */ 16 << 10,
+                        /* recentEntryCount= */ 2,
+                        /* pageEntryCount= */ 12),
+                new ColdReadConfig(
+                        /* maxRangeBytes= */ 2048,
+                        /* downloadMemoryBytes= */ 16 << 10,
+                        /* chunkCacheBytes= */ 32 << 10,
+                        /* indexCacheBytes= */ 8 << 10,
+                        /* maxReadAheadBytes= */ 8 << 10),
+                scrub);
     }
 }

@@ -12,6 +12,7 @@ import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
+import io.tierlog.simulation.cluster.TinyConfigs;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.SegmentReader;
@@ -46,7 +47,7 @@ final class StoredRecords {
         node.getDisk().restoreSnapshot(disk);
         NodeEnvironment environment = node.start();
         EventLoop loop = environment.threads().createEventLoop("inspection");
-        StorageConfig config = StorageConfig.createTiny(SimulatedBroker.DATA_DIRECTORY, 1, Duration.ofDays(7));
+        StorageConfig config = TinyConfigs.createStorageConfig(SimulatedBroker.DATA_DIRECTORY, 1, Duration.ofDays(7));
         List<StoredRecord> records = new ArrayList<>();
         try {
             for (LocalLog log : DiskStorage.open(environment, config, List.of(loop))

@@ -6,13 +6,10 @@ import io.tierlog.broker.group.OffsetsTopicAccess;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.LocalLog;
-import io.tierlog.storage.StorageConfig;
-import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -114,8 +111,8 @@ public final class SimulatedBroker {
                 getRack(),
                 true,
                 shardCount,
-                StorageConfig.createTiny(DATA_DIRECTORY, shardCount, producerExpiration),
-                TieringConfig.createTiny(
+                TinyConfigs.createStorageConfig(DATA_DIRECTORY, shardCount, producerExpiration),
+                TinyConfigs.createTieringConfig(
                         DATA_DIRECTORY, capacityBytes, new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
                 32 << 10,
                 32 << 10);
@@ -126,7 +123,7 @@ public final class SimulatedBroker {
             started.whenReady()
                     .thenRun(() -> coordinator = OffsetsTopicAccess.startCoordinator(
                             environment,
-                            CoordinatorConfig.createTiny(),
+                            TinyConfigs.createCoordinatorConfig(),
                             brokerId,
                             started.getLogServices(),
                             started.getControllerClient()));

@@ -3,7 +3,6 @@ package io.tierlog.simulation.cluster;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.Controller;
-import io.tierlog.controller.ControllerConfig;
 import io.tierlog.controller.restore.ClusterRestorer;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
@@ -54,7 +53,7 @@ public final class SimulatedControllers {
                 NodeEnvironment environment = node.start();
                 Controller controller = new Controller(
                         environment,
-                        ControllerConfig.createTiny(getAddress(node)),
+                        TinyConfigs.createControllerConfig(getAddress(node)),
                         quorum.createLog(node),
                         simulation.getObjectStore().createClient(node));
                 controllers.put(node, controller);

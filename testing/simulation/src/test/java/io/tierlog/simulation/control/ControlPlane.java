@@ -8,12 +8,12 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.Controller;
-import io.tierlog.controller.ControllerConfig;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.cluster.TinyConfigs;
 import io.tierlog.simulation.consensus.SimulatedQuorum;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -88,7 +88,7 @@ final class ControlPlane {
         NodeEnvironment environment = node.start();
         Controller controller = new Controller(
                 environment,
-                ControllerConfig.createTiny(getAddress(node)),
+                TinyConfigs.createControllerConfig(getAddress(node)),
                 quorum.createLog(node),
                 simulation.getObjectStore().createClient(node));
         controllers.put(node.getName(), controller);
