@@ -19,6 +19,7 @@ import io.tierlog.metadata.decision.LogReports;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ManifestPages;
+import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.tiering.TieringConfig;
@@ -77,6 +78,9 @@ final class SyntheticCatalog {
         for (String prefix : ObjectKeys.listHashPrefixes(clusterId)) {
             Files.createDirectories(bucketDirectory.resolve(prefix));
         }
+        UUID bucketId = UUID.randomUUID();
+        Files.createDirectories(bucketDirectory.resolve(MetadataListing.formatPrefix(clusterId)));
+        Files.createFile(bucketDirectory.resolve(MetadataListing.formatMarkerKey(clusterId, bucketId)));
         MetadataImage image = createImageWithoutHistory();
         Topic topic = Objects.requireNonNull(image.getTopic(TOPIC));
         List<Partition> partitions = IntStream.range(0, options.partitionCount)
@@ -87,7 +91,7 @@ final class SyntheticCatalog {
                 .toList();
         return new MetadataImage(
                 clusterId,
-                null,
+                bucketId,
                 image.featureLevel(),
                 image.generation(),
                 MetadataPosition.NONE,

@@ -8,14 +8,19 @@ import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.replication.leader.Leadership;
 import io.tierlog.storage.TailRange;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a read session: it decides what a fetch returns for it. Owned by the partition's shard. */
@@ -166,12 +171,43 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         if (preferredReplicaId >= 0) {
             return addImmediateResult(result, current, Errors.NONE, null, preferredReplicaId);
         }
+        if (offset > position.fetchOffset()
+                && offset == current.getRecords().getHighWatermark()
+                && !partitions.getImage().unpublishedGaps().containsKey(partitionId)) {
+            addRecords(
+                    result,
+                    current,
+                    collectRecords(result, RecordBatches.HEADER_BYTES, () -> createGapEndBatch(offset)));
+            return true;
+        }
         if (offset >= current.getRecords().getHighWatermark()) {
             addRecords(result, current, Unpooled.EMPTY_BUFFER);
             return false;
         }
         readRecords(current, offset, result);
         return true;
+    }
+
+    /**
+     * Returns an empty batch at the last offset of a gap. A consumer advances only past batches, so without it one that
+     * is inside the gap would not reach the end offset before the next write. Compaction leaves such batches in Kafka.
+     */
+    private static ByteBuf createGapEndBatch(long gapEndOffset) {
+        ByteBuffer batch = ByteBuffer.allocate(RecordBatches.HEADER_BYTES);
+        DefaultRecordBatch.writeEmptyHeader(
+                batch,
+                RecordBatches.MAGIC,
+                RecordBatch.NO_PRODUCER_ID,
+                RecordBatch.NO_PRODUCER_EPOCH,
+                RecordBatch.NO_SEQUENCE,
+                gapEndOffset - 1,
+                gapEndOffset - 1,
+                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                TimestampType.CREATE_TIME,
+                RecordBatch.NO_TIMESTAMP,
+                false,
+                false);
+        return Unpooled.wrappedBuffer(batch.array());
     }
 
     private void readRecords(ServedPartition current, long offset, ShardFetchResult result) {

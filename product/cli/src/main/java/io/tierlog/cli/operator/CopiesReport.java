@@ -35,15 +35,20 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
         lines.add("Copies of " + partition + ":");
         lines.add("bucket: "
                 + (copies.remoteEndOffset() == 0 ? "nothing" : "up to offset " + (copies.remoteEndOffset() - 1)));
+        if (copies.objectEndOffset() > copies.remoteEndOffset()) {
+            lines.add(
+                    "bucket: further segments, not committed or above a missing one, up to offset %d; a recovery keeps them"
+                            .formatted(copies.objectEndOffset() - 1));
+        }
         copies.copies().forEach(copy -> lines.add("broker %d: %s".formatted(copy.brokerId(), formatCopy(copy))));
         copies.pendingBrokerIds()
                 .forEach(brokerId -> lines.add("broker %d: has not reported its log".formatted(brokerId)));
         copies.unreachableBrokerIds()
                 .forEach(brokerId -> lines.add("broker %d: not running; its disk may hold more".formatted(brokerId)));
-        long gapStartOffset = copies.getRecoverableEndOffset();
+        long gapStartOffset = Math.max(copies.getRecoverableEndOffset(), copies.objectEndOffset());
         lines.add("A recovery keeps %s, and starts the gap at offset %d"
                 .formatted(
-                        gapStartOffset > copies.remoteEndOffset()
+                        copies.getRecoverableEndOffset() > copies.remoteEndOffset()
                                 ? "the log of broker "
                                         + copies.copies().getFirst().brokerId()
                                 : "what the bucket holds",

@@ -1,5 +1,6 @@
 package io.tierlog.cli.operator;
 
+import io.tierlog.cli.client.ExportCommand;
 import io.tierlog.cli.placement.RebalanceCommand;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
@@ -28,8 +29,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "partition",
-        description = "Rebalance partitions, or recover read-only ones.",
-        subcommands = {RebalanceCommand.class, PartitionCommand.Recover.class})
+        description = "Rebalance partitions, recover read-only ones, or export the records that a recovery skipped.",
+        subcommands = {RebalanceCommand.class, PartitionCommand.Recover.class, ExportCommand.class})
 public final class PartitionCommand {
     private PartitionCommand() {}
 
@@ -37,7 +38,7 @@ public final class PartitionCommand {
             name = "recover",
             description =
                     "Resume writes to a read-only partition. It shows what the bucket and each running broker hold, and keeps the longest log."
-                            + " New records get offsets above a gap after that log, so no offset is reused. A disk that returns later keeps its records, but they are not served at their offsets.")
+                            + " New records get offsets above a gap after that log, so no offset is reused. A disk that returns later keeps its records, which 'partition export' prints.")
     static final class Recover extends ClientCommand {
         private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
@@ -61,6 +62,15 @@ public final class PartitionCommand {
                 description =
                         "Confirm that the offsets after the longest log are skipped. Without it, the command only shows the copies.")
         boolean acceptDataLoss;
+
+        @Option(
+                names = "--without-brokers",
+                order = 4,
+                split = ",",
+                paramLabel = "ID",
+                description =
+                        "Confirm that these unreachable brokers are stopped. One that is only cut off keeps acknowledging writes that no consumer receives.")
+        List<Integer> abandonedBrokerIds = new ArrayList<>();
 
         private record Result(String topic, int partition, long gapStartOffset, long gapEndOffset) {
             String formatText() {
@@ -129,9 +139,21 @@ public final class PartitionCommand {
             checkUsage(acceptDataLoss, "Nothing was changed. Recovery requires --accept-data-loss");
         }
 
-        private static Result recoverPartition(OperatorClient client, TopicPartition partition) throws IOException {
-            OffsetRange gap =
-                    client.sendRequest(new OperatorRequest.RecoverPartition(partition.topic(), partition.partition()));
+        private Result recoverPartition(OperatorClient client, TopicPartition partition)
+                throws IOException, InterruptedException {
+            var request =
+                    new OperatorRequest.RecoverPartition(partition.topic(), partition.partition(), abandonedBrokerIds);
+            OffsetRange gap;
+            try {
+                gap = client.sendRequest(request);
+            } catch (RequestException refusal) {
+                if (refusal.getError() != Errors.REPLICA_NOT_AVAILABLE) {
+                    throw refusal;
+                }
+                // The controller waits for new log reports.
+                CopiesReport.fetchReport(client, partition);
+                gap = client.sendRequest(request);
+            }
             return new Result(partition.topic(), partition.partition(), gap.startOffset(), gap.endOffset());
         }
 

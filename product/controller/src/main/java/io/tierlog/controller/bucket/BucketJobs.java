@@ -94,6 +94,7 @@ public final class BucketJobs {
     public @Nullable CompletableFuture<Void> prepareRequest(ControllerRequest<?> request) {
         return switch (request) {
             case ControllerRequest.ConfirmSnapshot _ -> publisher.awaitRequiredChanges();
+            case ControllerRequest.DescribeCopies describe -> searchAbortedUploads(describe.partitionId());
             case ControllerRequest.RecoverPartition recover -> searchAbortedUploads(recover.partitionId());
             default -> null;
         };

@@ -62,6 +62,7 @@ final class RecoveryDecisions {
         List<Integer> runningReplicas = entry.filterActiveBrokers(state.replicas());
         return new PartitionCopies(
                 remoteEndOffset,
+                DetachedSegments.findEndOffset(partition.remoteLog()),
                 committedEndOffset,
                 copies,
                 removeIds(

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * What the bucket and the running brokers hold of a partition without a writable leader. All end offsets are exclusive.
  *
+ * @param objectEndOffset the end of the last object in the bucket, also of one that is not committed
  * @param committedEndOffset a lower bound of what was committed
  * @param copies the reported logs, the one that a recovery would keep first
  * @param pendingBrokerIds the running replicas that have not reported yet
@@ -13,6 +14,7 @@ import java.util.List;
  */
 public record PartitionCopies(
         long remoteEndOffset,
+        long objectEndOffset,
         long committedEndOffset,
         List<LogCopy> copies,
         List<Integer> pendingBrokerIds,
@@ -20,7 +22,7 @@ public record PartitionCopies(
     /** One broker's log; see {@link ControllerRequest.ReportLog}. */
     public record LogCopy(int brokerId, LogPosition position, long recoverableEndOffset) {}
 
-    /** Returns the offset at which a recovery would start its gap. */
+    /** Returns the offset up to which the remote chain and the kept log are contiguous. */
     public long getRecoverableEndOffset() {
         return copies.isEmpty() ? remoteEndOffset : copies.getFirst().recoverableEndOffset();
     }

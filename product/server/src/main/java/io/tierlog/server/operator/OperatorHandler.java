@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -92,8 +93,14 @@ public final class OperatorHandler {
                         .thenApply(_ -> true);
             case OperatorRequest.DescribeCopies(String topic, int partitionIndex) ->
                 callForPartition(topic, partitionIndex, ControllerRequest.DescribeCopies::new);
-            case OperatorRequest.RecoverPartition(String topic, int partitionIndex) ->
-                callForPartition(topic, partitionIndex, ControllerRequest.RecoverPartition::new);
+            case OperatorRequest.RecoverPartition recover ->
+                callForPartition(
+                        recover.topic(),
+                        recover.partitionIndex(),
+                        partitionId -> new ControllerRequest.RecoverPartition(
+                                partitionId, Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of())));
+            case OperatorRequest.ListRetainedFiles list -> new ExportOperations(services, permissions).listFiles(list);
+            case OperatorRequest.ReadRetainedFile read -> new ExportOperations(services, permissions).readChunk(read);
         };
     }
 

@@ -73,5 +73,19 @@ public sealed interface OperatorRequest<R> {
     record DescribeCopies(String topic, int partitionIndex) implements OperatorRequest<PartitionCopies> {}
 
     /** Resumes a read-only partition after its longest surviving log, and returns the skipped offsets. Any broker answers it. */
-    record RecoverPartition(String topic, int partitionIndex) implements OperatorRequest<OffsetRange> {}
+    record RecoverPartition(
+            String topic, int partitionIndex, @Nullable List<Integer> abandonedBrokerIds)
+            implements OperatorRequest<OffsetRange> {
+        /** Creates a request that is refused unless every broker is active. */
+        public RecoverPartition(String topic, int partitionIndex) {
+            this(topic, partitionIndex, null);
+        }
+    }
+
+    /** Lists the segments of a partition that the answering broker has retained outside its log. */
+    record ListRetainedFiles(String topic, int partitionIndex) implements OperatorRequest<RetainedFiles> {}
+
+    /** Reads the next bytes of a file that {@link ListRetainedFiles} has named. */
+    record ReadRetainedFile(String topic, int partitionIndex, String name, long position)
+            implements OperatorRequest<RetainedFiles.Chunk> {}
 }

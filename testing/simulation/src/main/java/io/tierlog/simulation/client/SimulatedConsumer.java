@@ -258,6 +258,16 @@ public final class SimulatedConsumer {
                 MemoryRecords.readableRecords(read.records().nioBuffer()).batches()) {
             batch.ensureValid();
             batchCount++;
+            if (batch.countOrNull() == 0) {
+                long gapEndOffset = checker.skipGaps(read.partitionId(), position);
+                history.checkCondition(
+                        batch.nextOffset() <= gapEndOffset && position < batch.nextOffset(),
+                        "An empty batch moved offset=%d to %d, which skips more than a gap",
+                        position,
+                        batch.nextOffset());
+                position = batch.nextOffset();
+                continue;
+            }
             // A replica that has not learned of a gap may still serve the committed records inside it.
             if (batch.baseOffset() > position) {
                 position = checker.skipGaps(read.partitionId(), position);

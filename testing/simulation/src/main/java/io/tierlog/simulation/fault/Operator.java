@@ -8,6 +8,7 @@ import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -34,7 +35,11 @@ public final class Operator {
         if (withoutUnreachableReplicas) {
             checker.getSurvivalCheck().acceptUnreachableCopies(partitionId);
         }
-        return cluster.sendToController(new ControllerRequest.RecoverPartition(partitionId))
+        return cluster.sendToController(new ControllerRequest.RecoverPartition(
+                        partitionId,
+                        withoutUnreachableReplicas
+                                ? List.copyOf(cluster.getImage().brokers().keySet())
+                                : List.of()))
                 .whenComplete((result, failure) ->
                         LOG.info("The recovery gave {}", failure == null ? result : failure.toString()));
     }

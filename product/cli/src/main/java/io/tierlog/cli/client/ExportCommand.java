@@ -1,0 +1,159 @@
+package io.tierlog.cli.client;
+
+import io.tierlog.cli.support.ClientCommand;
+import io.tierlog.cli.support.CommandException;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.server.operator.ClusterDescription;
+import io.tierlog.server.operator.OperatorClient;
+import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.server.operator.RetainedFiles;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.internal.FileRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "export",
+        description = {
+            "Print the records that 'partition recover' skipped, from the brokers that have returned with a copy.",
+            "They can include records that were never acknowledged. Exits with 1 if a copy is damaged and no other is intact."
+        })
+@SuppressWarnings("NullAway.Init")
+public final class ExportCommand extends ClientCommand {
+    @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The topic.")
+    String topic;
+
+    @Option(names = "--partition", required = true, paramLabel = "INDEX", description = "The partition.")
+    int partitionIndex;
+
+    @Option(names = "--key-separator", paramLabel = "TEXT", description = "Print the key and TEXT before each value.")
+    @Nullable
+    String keySeparator;
+
+    @Option(names = "--print-positions", description = "Print the partition, offset and timestamp before each record.")
+    boolean printPositions;
+
+    /** One broker's copy of a segment. */
+    private record Copy(ClusterDescription.BrokerEntry broker, String name, RetainedFiles listing) {}
+
+    @Override
+    protected void runCommand() throws IOException {
+        OperatorClient client = createOperatorClient();
+        Collection<List<Copy>> segments = listSegments(client);
+        int damagedSegmentCount = 0;
+        var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
+        try (var printer = new RecordPrinter(output, beginStreamedResult(), keySeparator, printPositions)) {
+            for (List<Copy> copies : segments) {
+                // The copies can differ in length, and in where they are damaged.
+                Set<Long> printedBatchOffsets = new HashSet<>();
+                boolean hasIntactCopy = false;
+                for (Copy copy : copies) {
+                    hasIntactCopy |= exportCopy(client, copy, printedBatchOffsets, printer);
+                }
+                damagedSegmentCount += hasIntactCopy ? 0 : 1;
+            }
+        }
+        if (damagedSegmentCount > 0) {
+            throw new CommandException("%d of %d segments have no intact copy, so records may be missing"
+                    .formatted(damagedSegmentCount, segments.size()));
+        }
+    }
+
+    /** Returns the copies of each segment, in offset order. */
+    private Collection<List<Copy>> listSegments(OperatorClient client) throws IOException {
+        SortedMap<String, List<Copy>> copiesByName = new TreeMap<>();
+        for (ClusterDescription.BrokerEntry broker :
+                client.sendRequest(new OperatorRequest.DescribeCluster()).brokers()) {
+            if (broker.status() != BrokerRegistration.Status.ACTIVE) {
+                printMessage("Warning: broker %d is down, so its copies are not included".formatted(broker.brokerId()));
+                continue;
+            }
+            RetainedFiles listing =
+                    client.sendRequest(broker.address(), new OperatorRequest.ListRetainedFiles(topic, partitionIndex));
+            listing.names()
+                    .forEach(name -> copiesByName
+                            .computeIfAbsent(name, _ -> new ArrayList<>())
+                            .add(new Copy(broker, name, listing)));
+        }
+        if (copiesByName.isEmpty()) {
+            printMessage("No running broker has retained records of %s-%d".formatted(topic, partitionIndex));
+        }
+        return copiesByName.values();
+    }
+
+    /** Prints the intact batches of {@code copy} that are new, and returns whether all of it is intact. */
+    private boolean exportCopy(OperatorClient client, Copy copy, Set<Long> printedBatchOffsets, RecordPrinter printer)
+            throws IOException {
+        Path file = Files.createTempFile("tierlog-export-", ".log");
+        long intactBytes = 0;
+        try {
+            downloadCopy(client, copy, file);
+            try (FileRecords records = FileRecords.open(file.toFile(), false)) {
+                for (RecordBatch batch : records.batches()) {
+                    if (batch.isValid()) {
+                        intactBytes += batch.sizeInBytes();
+                        if (printedBatchOffsets.add(batch.baseOffset())
+                                && !copy.listing().isInHistory(batch.baseOffset(), batch.partitionLeaderEpoch())) {
+                            printBatch(batch, printer);
+                        }
+                    }
+                }
+            } catch (KafkaException e) {
+                printMessage("Warning: the rest of %s on broker %d is unreadable: %s"
+                        .formatted(copy.name(), copy.broker().brokerId(), e.getMessage()));
+            }
+            return intactBytes == Files.size(file);
+        } finally {
+            Files.delete(file);
+        }
+    }
+
+    private void downloadCopy(OperatorClient client, Copy copy, Path file) throws IOException {
+        byte[] content;
+        do {
+            content = client.sendRequest(
+                            copy.broker().address(),
+                            new OperatorRequest.ReadRetainedFile(topic, partitionIndex, copy.name(), Files.size(file)))
+                    .content();
+            Files.write(file, content, StandardOpenOption.APPEND);
+        } while (content.length > 0);
+    }
+
+    private void printBatch(RecordBatch batch, RecordPrinter printer) throws IOException {
+        for (Record record : batch) {
+            printer.printRecord(new ConsumerRecord<>(
+                    topic,
+                    partitionIndex,
+                    record.offset(),
+                    record.timestamp(),
+                    batch.timestampType(),
+                    record.keySize(),
+                    record.valueSize(),
+                    Utils.toNullableArray(record.key()),
+                    Utils.toNullableArray(record.value()),
+                    new RecordHeaders(record.headers()),
+                    Optional.of(batch.partitionLeaderEpoch())));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.tierlog.systemtests.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.systemtests.harness.CommandResult;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.NodeSettings;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Recovers a partition whose replicas still accept writes, cut off from the controllers. */
+class IsolatedReplicasTest {
+    private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster().setBrokerCount(3).setControllerCount(1);
+
+    @Test
+    void needsAFurtherConfirmationAndExportsTheSkippedRecords() throws Exception {
+        TestClients clients = cluster.start();
+        NodeName[] isolatedBrokers = {NodeName.nameBroker(1), NodeName.nameBroker(2)};
+        LossyRelay relay =
+                cluster.addResource(new LossyRelay(cluster.getLayout().getAddress(NodeName.nameController(1))));
+        cluster.stopNodes(isolatedBrokers);
+        NodeSettings.changeSetting(cluster, "controllers", "1@" + relay.getAddress(), isolatedBrokers);
+        cluster.startNodes();
+        clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2))));
+        clients.produceValues(PARTITION, List.of("uploaded"));
+        clients.flushTopic(PARTITION.topic());
+        String address = cluster.getLayout().getAddress(NodeName.nameBroker(3)).toString();
+        TestClients connectedClients = cluster.addResource(new TestClients(address));
+
+        try (var isolatedClients = new TestClients(
+                        cluster.getLayout().getAddress(isolatedBrokers[0]).toString());
+                var producer = isolatedClients.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "before")).get();
+
+            relay.setRefusing(true);
+            Conditions.waitUntil(
+                    "the partition has no leader",
+                    () -> connectedClients.describePartition(PARTITION).leaderId() < 0);
+            connectedClients
+                    .getAdmin()
+                    .alterPartitionReassignments(
+                            Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(3)))))
+                    .all()
+                    .get();
+            Conditions.waitUntil(
+                    "the partition is read-only",
+                    () -> connectedClients.describePartition(PARTITION).readOnly());
+
+            assertThat(recoverPartition(address).requireExitCode(1).stderr())
+                    .contains("[1, 2]", "--without-brokers 1,2");
+            recoverPartition(address, "--without-brokers=1").requireExitCode(1);
+            assertThat(connectedClients.describePartition(PARTITION).gaps()).isEmpty();
+            recoverPartition(address, "--without-brokers=1,2").requireSuccess();
+
+            assertThat(producer.send(new ProducerRecord<>(PARTITION.topic(), "after"))
+                            .get()
+                            .offset())
+                    .isEqualTo(2);
+        }
+        relay.setRefusing(false);
+
+        Conditions.waitUntil(
+                "the export has the skipped records",
+                () -> cluster.runCommand("partition", "export", "--topic", PARTITION.topic(), "--partition=0")
+                        .stdout()
+                        .equals("before\nafter\n"));
+        JsonNode records = cluster.runCommand(
+                        "partition", "export", "--topic", PARTITION.topic(), "--partition=0", "--json")
+                .requireSuccess()
+                .parseJson();
+        assertThat(records.findValuesAsText("offset")).containsExactly("1", "2");
+        assertThat(connectedClients.produceValues(PARTITION, List.of("resumed")).getFirst())
+                .isGreaterThan(2);
+        assertThat(connectedClients.readValues(PARTITION)).containsExactly("uploaded", "resumed");
+    }
+
+    private static CommandResult recoverPartition(String address, String... options) throws Exception {
+        return Programs.runTierlog(Stream.concat(
+                        Stream.of(
+                                "partition", "recover", "--all", "--accept-data-loss", "--bootstrap-server=" + address),
+                        Stream.of(options))
+                .toArray(String[]::new));
+    }
+}
