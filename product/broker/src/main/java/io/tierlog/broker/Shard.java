@@ -63,6 +63,7 @@ final class Shard implements PartitionLookup {
         this.replication = replication;
         this.appendQueue = new AppendQueue(
                 logStore,
+                replication.getDiskBudget(),
                 environment.metrics(),
                 (partitionId, leaderEpoch) -> getReplica(partitionId).requireWriter(leaderEpoch));
         this.reads = new ShardReads(this, loop, environment.allocator(), fetchMemory, config.coldResultBytes());

@@ -4,6 +4,7 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.replication.protocol.TickQueue;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LogStore;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,14 +23,17 @@ public final class AppendQueue {
 
     private final WriterLookup writers;
     private final LogStore logStore;
+    private final DiskBudget diskBudget;
     private final ArrayDeque<AppendOperation> deferredOperations = new ArrayDeque<>();
     private final LongAdder appendedBytes;
     private final LongAdder appendedRecords;
     private final TickQueue ticks = new TickQueue();
+    private long uncommittedBytes;
     private boolean waitingForSpace;
 
-    public AppendQueue(LogStore logStore, Metrics metrics, WriterLookup writers) {
+    public AppendQueue(LogStore logStore, DiskBudget diskBudget, Metrics metrics, WriterLookup writers) {
         this.logStore = logStore;
+        this.diskBudget = diskBudget;
         this.writers = writers;
         this.appendedBytes = metrics.createCounter(
                 "produced_bytes_total", "Bytes of the batches that this broker appended as a leader");
@@ -45,6 +49,16 @@ public final class AppendQueue {
             deferredOperations.add(operation);
             waitForSpace();
         }
+    }
+
+    DiskBudget getDiskBudget() {
+        return diskBudget;
+    }
+
+    /** Changes and returns the bytes that this shard's leaders hold above high watermarks that cannot advance. */
+    long changeUncommittedBytes(long changeBytes) {
+        uncommittedBytes += changeBytes;
+        return uncommittedBytes;
     }
 
     void countAppend(int sizeBytes, long recordCount) {

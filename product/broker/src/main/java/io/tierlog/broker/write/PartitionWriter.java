@@ -7,7 +7,6 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
-import io.tierlog.metadata.PartitionState;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.LocalLog;
@@ -16,14 +15,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The write path of one partition in one leader epoch: it admits batches and acknowledges them. Owned by the shard's
+ * The write path of one partition in one leader epoch: it appends batches and acknowledges them. Owned by the shard's
  * event loop.
  */
 public final class PartitionWriter {
-    private static final Duration WRITE_STOP_DURATION = Duration.ofMinutes(1);
     private static final int MIN_CONFIRMATION_TIMEOUT_MS = 1_000;
 
     private final EventLoop loop;
@@ -32,11 +29,10 @@ public final class PartitionWriter {
     private final PartitionTiering tiering;
     private final PartitionLeader leader;
     private final AppendQueue appendQueue;
-    private final OffsetReserver offsetReserver;
+    private final WriteAdmission admission;
 
     private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
     private final ArrayDeque<AppendOperation> awaitingSync = new ArrayDeque<>(0);
-    private @Nullable Timer writeStopTimer;
     private boolean tickRequested;
 
     public PartitionWriter(
@@ -53,14 +49,13 @@ public final class PartitionWriter {
         this.tiering = tiering;
         this.leader = leader;
         this.appendQueue = appendQueue;
-        this.offsetReserver =
-                new OffsetReserver(clock, partition::getRemoteLog, leader::reserveOffsets, log.getEndOffset());
+        this.admission = new WriteAdmission(clock, partition, log, tiering, leader, appendQueue);
     }
 
     /** Appends the batch of {@code operation}, or finds its original if it is a retry; throws if it is refused. */
     void appendBatch(AppendOperation operation) {
-        if (operation.waitsForIsr() && !leader.hasMinimumIsr()) {
-            throw createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS);
+        if (operation.waitsForIsr()) {
+            admission.requireMinimumIsr();
         }
         ByteBuf batch = operation.getBatch();
         AppendedBatch original = log.checkSequence(batch);
@@ -69,15 +64,9 @@ public final class PartitionWriter {
             return;
         }
         int sizeBytes = batch.readableBytes();
-        int delayMs = admitWrite(sizeBytes);
+        int delayMs =
+                admission.admitBatch(sizeBytes, RecordBatches.getLastOffsetDelta(batch, batch.readerIndex()) + 1L);
         long baseOffset = log.getEndOffset();
-        if (!offsetReserver.admitOffsets(
-                baseOffset + RecordBatches.getLastOffsetDelta(batch, batch.readerIndex()) + 1)) {
-            throw new RequestException(
-                    Errors.KAFKA_STORAGE_ERROR,
-                    "%s accepts no writes until the controllers reserve offsets above endOffset=%d"
-                            .formatted(partition, baseOffset));
-        }
         tiering.prepareAppend(sizeBytes);
         leader.appendBatch(batch);
         appendQueue.countAppend(sizeBytes, log.getEndOffset() - baseOffset);
@@ -139,6 +128,7 @@ public final class PartitionWriter {
     }
 
     public void acknowledgeCommitted() {
+        admission.releaseUncommittedBytes();
         acknowledgeBelow(awaitingCommit, log.getHighWatermark());
     }
 
@@ -150,14 +140,13 @@ public final class PartitionWriter {
 
     /** Refuses writes for a while, so that a full stop finds everything uploaded. */
     public void stopWrites() {
-        cancelWriteStop();
-        writeStopTimer = loop.schedule(WRITE_STOP_DURATION, () -> writeStopTimer = null);
+        admission.stopWrites();
     }
 
     public void onMetadataChanged() {
 
         if (!awaitingCommit.isEmpty() && !leader.hasMinimumIsr()) {
-            failOperations(awaitingCommit, createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND));
+            failOperations(awaitingCommit, admission.createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND));
         }
     }
 
@@ -172,7 +161,7 @@ public final class PartitionWriter {
 
     public void closeWriter() {
 
-        cancelWriteStop();
+        admission.releaseUncommittedBytes();
         failWaitingAppends();
     }
 
@@ -182,31 +171,6 @@ public final class PartitionWriter {
             RequestException failure = partition.createNotLeaderException();
             failOperations(awaitingCommit, failure);
             failOperations(awaitingSync, failure);
-        }
-    }
-
-    /** Returns how long to throttle the producer, or throws a retriable error if the write must wait. */
-    private int admitWrite(int sizeBytes) {
-        if (writeStopTimer != null) {
-            throw new RequestException(
-                    Errors.KAFKA_STORAGE_ERROR,
-                    "%s accepts no writes, because the cluster is stopping".formatted(partition));
-        }
-        int delayMs = tiering.getWriteDelayMs(leader.getDiskPressure(), sizeBytes);
-
-        if (delayMs == PartitionTiering.REFUSE_WRITE) {
-            throw new RequestException(
-                    Errors.KAFKA_STORAGE_ERROR,
-                    "%s accepts no writes until its upload backlog shrinks (backlogBytes=%d)"
-                            .formatted(partition, tiering.getBacklogBytes()));
-        }
-        return delayMs;
-    }
-
-    private void cancelWriteStop() {
-        if (writeStopTimer != null) {
-            writeStopTimer.cancel();
-            writeStopTimer = null;
         }
     }
 
@@ -221,13 +185,5 @@ public final class PartitionWriter {
         while (!queue.isEmpty()) {
             queue.removeFirst().failAppend(failure);
         }
-    }
-
-    private RequestException createSmallIsrException(Errors error) {
-        PartitionState state = partition.getState();
-        return new RequestException(
-                error,
-                "%s has isr=%s, fewer than min.insync.replicas=%d"
-                        .formatted(partition, state.isr(), state.minIsrSize()));
     }
 }

@@ -1,0 +1,146 @@
+package io.tierlog.broker.write;
+
+import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
+import io.tierlog.metadata.PartitionState;
+import io.tierlog.replication.leader.PartitionLeader;
+import io.tierlog.storage.DiskBudget;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.tiering.PartitionTiering;
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Decides whether the leader of one partition accepts a batch now. Every refusal is retriable. Owned by the shard's event
+ * loop.
+ */
+final class WriteAdmission {
+    private static final Duration WRITE_STOP_DURATION = Duration.ofMinutes(1);
+
+    private final Clock clock;
+    private final ServedPartition partition;
+    private final LocalLog log;
+    private final PartitionTiering tiering;
+    private final PartitionLeader leader;
+    private final DiskBudget diskBudget;
+    private final AppendQueue appendQueue;
+    private final OffsetReserver offsetReserver;
+
+    /** This partition's part of {@link AppendQueue#changeUncommittedBytes}. */
+    private long uncommittedBytes;
+
+    private boolean writesStopped;
+    private long writeStopEndNanos;
+
+    WriteAdmission(
+            Clock clock,
+            ServedPartition partition,
+            LocalLog log,
+            PartitionTiering tiering,
+            PartitionLeader leader,
+            AppendQueue appendQueue) {
+        this.clock = clock;
+        this.partition = partition;
+        this.log = log;
+        this.tiering = tiering;
+        this.leader = leader;
+        this.diskBudget = appendQueue.getDiskBudget();
+        this.appendQueue = appendQueue;
+        this.offsetReserver =
+                new OffsetReserver(clock, partition::getRemoteLog, leader::reserveOffsets, log.getEndOffset());
+    }
+
+    /** Throws unless the ISR can acknowledge an {@code acks=all} write. */
+    void requireMinimumIsr() {
+        if (!leader.hasMinimumIsr()) {
+            throw createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS);
+        }
+    }
+
+    /** Returns how long to throttle the producer of a new batch, or throws if the batch must not be appended. */
+    int admitBatch(int sizeBytes, long offsetCount) {
+        writesStopped = writesStopped && clock.getMonotonicNanos() - writeStopEndNanos < 0;
+        if (writesStopped) {
+            throw createStorageException("the cluster is stopping");
+        }
+        boolean hasSpace = diskBudget.checkSpace(sizeBytes);
+        int delayMs = tiering.getWriteDelayMs(leader.getDiskPressure(), sizeBytes);
+        if (!hasSpace) {
+            leader.resignForFullDisk();
+            throw createStorageException("its leader's disk is full");
+        }
+        if (delayMs == PartitionTiering.REFUSE_WRITE) {
+            throw createStorageException(
+                    "its upload backlog is too large (backlogBytes=%d)".formatted(tiering.getBacklogBytes()));
+        }
+        if (!offsetReserver.admitOffsets(log.getEndOffset() + offsetCount)) {
+            throw createStorageException("the controllers have not yet reserved further offsets");
+        }
+        if (leader.isCommitStalled()) {
+            reserveUncommittedBytes(sizeBytes);
+        }
+        return delayMs;
+    }
+
+    /** Refuses writes for a while, so that a full stop finds everything uploaded. */
+    void stopWrites() {
+        writesStopped = true;
+        writeStopEndNanos = clock.getMonotonicNanos() + WRITE_STOP_DURATION.toNanos();
+    }
+
+    /** Called when the high watermark advances or the leadership ends. */
+    void releaseUncommittedBytes() {
+        if (uncommittedBytes > 0) {
+            appendQueue.changeUncommittedBytes(-uncommittedBytes);
+            uncommittedBytes = 0;
+        }
+    }
+
+    RequestException createSmallIsrException(Errors error) {
+        PartitionState state = partition.getState();
+        return new RequestException(
+                error,
+                "%s has isr=%s, fewer than min.insync.replicas=%d"
+                        .formatted(partition, state.isr(), state.minIsrSize()));
+    }
+
+    /**
+     * Uncommitted batches can be neither uploaded nor evicted, and a follower must copy all of them before it can commit a
+     * new epoch, so they get only a small part of the disk. One batch is always allowed, whatever its size.
+     */
+    private void reserveUncommittedBytes(int sizeBytes) {
+        long measuredBytes = estimateUncommittedBytes();
+        long shardBytes = appendQueue.changeUncommittedBytes(measuredBytes - uncommittedBytes);
+        uncommittedBytes = measuredBytes;
+        if (shardBytes > 0 && shardBytes + sizeBytes > diskBudget.getUncommittedLimitBytes()) {
+            throw new RequestException(
+                    Errors.NOT_ENOUGH_REPLICAS,
+                    "%s cannot commit with isr=%s, and its broker holds the limit of uncommitted data (uncommittedBytes=%d)"
+                            .formatted(partition, partition.getState().isr(), shardBytes));
+        }
+        appendQueue.changeUncommittedBytes(sizeBytes);
+        uncommittedBytes += sizeBytes;
+    }
+
+    /** The segment that holds the high watermark is counted in proportion to its offsets. */
+    private long estimateUncommittedBytes() {
+        long sizeBytes = 0;
+        for (LocalSegment segment : log.getSegments().reversed()) {
+            long offsetCount = segment.getEndOffset() - Math.max(segment.getStartOffset(), log.getHighWatermark());
+            if (offsetCount <= 0) {
+                break;
+            }
+            sizeBytes += (long) ((double) segment.getSizeBytes()
+                    * offsetCount
+                    / (segment.getEndOffset() - segment.getStartOffset()));
+        }
+        return Math.max(sizeBytes, uncommittedBytes);
+    }
+
+    private RequestException createStorageException(String reason) {
+        return new RequestException(
+                Errors.KAFKA_STORAGE_ERROR, "%s accepts no writes, because %s".formatted(partition, reason));
+    }
+}
