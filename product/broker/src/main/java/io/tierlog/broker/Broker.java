@@ -78,6 +78,7 @@ public final class Broker {
                         storage.getDirectoryId(),
                         storage.isDamaged(),
                         config.clientAddress(),
+                        config.externalAddress(),
                         config.replicationAddress(),
                         config.rack(),
                         config.shardCount()),

@@ -344,6 +344,7 @@ public final class MetadataClient implements ControllerClient {
                     startId,
                     config.directoryId(),
                     config.clientAddress(),
+                    config.externalAddress(),
                     config.replicationAddress(),
                     config.rack(),
                     config.shardCount(),

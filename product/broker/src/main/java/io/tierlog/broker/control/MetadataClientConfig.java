@@ -20,6 +20,7 @@ public record MetadataClientConfig(
         UUID directoryId,
         boolean damaged,
         Endpoint clientAddress,
+        @Nullable Endpoint externalAddress,
         Endpoint replicationAddress,
         @Nullable String rack,
         int shardCount) {}

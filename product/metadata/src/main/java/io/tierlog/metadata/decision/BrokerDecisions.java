@@ -55,7 +55,7 @@ final class BrokerDecisions {
                 start.startId(),
                 start.directoryId(),
                 start.clientAddress(),
-                null,
+                start.externalAddress(),
                 start.replicationAddress(),
                 start.rack(),
                 start.shardCount(),

@@ -20,8 +20,35 @@ public record BrokerStart(
         UUID startId,
         UUID directoryId,
         Endpoint clientAddress,
+        @Nullable Endpoint externalAddress,
         Endpoint replicationAddress,
         @Nullable String rack,
         int shardCount,
         boolean allReplicasDamaged,
-        List<PartitionId> damagedPartitions) {}
+        List<PartitionId> damagedPartitions) {
+    /** Creates the start of a broker without an external listener. */
+    public BrokerStart(
+            @Nullable UUID clusterId,
+            int brokerId,
+            UUID startId,
+            UUID directoryId,
+            Endpoint clientAddress,
+            Endpoint replicationAddress,
+            @Nullable String rack,
+            int shardCount,
+            boolean allReplicasDamaged,
+            List<PartitionId> damagedPartitions) {
+        this(
+                clusterId,
+                brokerId,
+                startId,
+                directoryId,
+                clientAddress,
+                null,
+                replicationAddress,
+                rack,
+                shardCount,
+                allReplicasDamaged,
+                damagedPartitions);
+    }
+}

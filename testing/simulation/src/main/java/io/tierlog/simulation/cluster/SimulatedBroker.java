@@ -106,6 +106,7 @@ public final class SimulatedBroker {
                 controllers,
                 DATA_DIRECTORY,
                 new Endpoint(node.getName(), 9092),
+                null,
                 replicationAddress,
                 replicationAddress,
                 getRack(),

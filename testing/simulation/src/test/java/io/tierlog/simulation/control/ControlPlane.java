@@ -118,6 +118,7 @@ final class ControlPlane {
                 new UUID(1, brokerId),
                 damaged,
                 getAddress(node),
+                null,
                 new Endpoint(node.getName(), 2),
                 null,
                 1);
