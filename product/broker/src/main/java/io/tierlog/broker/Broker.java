@@ -4,6 +4,7 @@ import io.tierlog.broker.admin.LeadershipHandover;
 import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.broker.control.MetadataClientConfig;
 import io.tierlog.broker.fetch.FetchMemory;
+import io.tierlog.broker.health.BrokerHealth;
 import io.tierlog.broker.write.ValidationLane;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -51,6 +52,7 @@ public final class Broker {
     private final MetadataClient metadataClient;
     private final IdentifiedBucket bucket;
     private final BrokerTiering tiering;
+    private final BrokerHealth health;
     private final Worker diskReader;
     private final RetainedCopies retainedCopies;
     private final List<Shard> shards = new ArrayList<>();
@@ -124,6 +126,12 @@ public final class Broker {
                         validationLanes));
             }
         }
+        this.health = new BrokerHealth(
+                environment,
+                config.brokerId(),
+                metadataClient,
+                logServices.stream().map(LogService::getEventLoop).toList(),
+                this::markCutOffReplicas);
     }
 
     /** Recovers the data directory, which blocks, and then registers with the controller in the background. */
@@ -132,7 +140,7 @@ public final class Broker {
         return start(environment, config, objectStore, List.of());
     }
 
-    /** Starts a broker whose replication port also offers {@code extraServices}, after those of replication. */
+    /** Starts a broker whose replication port also offers {@code extraServices}, from {@link #getExtraServiceIndex} on. */
     public static Broker start(
             NodeEnvironment environment,
             BrokerConfig config,
@@ -142,10 +150,16 @@ public final class Broker {
         Broker broker = new Broker(environment, config, objectStore);
         List<Network.Service> services = new ArrayList<>(ShardReplication.createServices(
                 broker.shards.stream().map(Shard::getReplication).toList()));
+        services.add(broker.health.createProbeService());
         services.addAll(extraServices);
         environment.network().listen(config.replicationListenAddress(), services);
         broker.metadataClient.start();
         return broker;
+    }
+
+    /** Returns the index of the first extra service of a broker with {@code shardCount} shards. */
+    public static int getExtraServiceIndex(int shardCount) {
+        return ShardReplication.countServices(shardCount) + 1;
     }
 
     /** Completes when every shard has applied its first image. No {@link LogService} may be used before. */
@@ -173,6 +187,10 @@ public final class Broker {
 
     public MetadataClient getControllerClient() {
         return metadataClient;
+    }
+
+    public BrokerHealth getHealth() {
+        return health;
     }
 
     public BrokerTiering getTiering() {
@@ -221,8 +239,23 @@ public final class Broker {
                 shard -> shard.getLoop().execute(() -> shard.getReplication().onAssignmentsStored(storedReplicas)));
     }
 
+    private CompletableFuture<Boolean> markCutOffReplicas(boolean controllerLost) {
+        return shards.stream()
+                .map(shard -> shard.callOnShard(() -> {
+                    boolean found = false;
+                    for (Replica replica : shard.getReplicas()) {
+                        found |= replica.updateCutOff(controllerLost);
+                    }
+                    return CompletableFuture.completedFuture(found);
+                }))
+                .reduce(
+                        CompletableFuture.completedFuture(false),
+                        (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+    }
+
     private void distributeImage(MetadataImage image, long brokerEpoch) {
         latestImage = image;
+        health.updateImage(image);
         bucket.applyImage(image);
         if (registered) {
             logServices.forEach(

@@ -163,6 +163,10 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             }
         }
         long offset = current.getRemoteLog().skipGaps(position.fetchOffset());
+        if (offset >= current.getRecords().getHighWatermark()) {
+            // The committed records stay readable, but only another leader can have later ones.
+            current.checkNotCutOff();
+        }
         if (offset > current.getRecords().getEndOffset()) {
             return evaluateOffsetAboveLog(current, result);
         }

@@ -3,13 +3,13 @@ package io.tierlog.server.status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tierlog.broker.Broker;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
-import io.tierlog.replication.ShardReplication;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.OperatorProtocol;
 import io.tierlog.server.operator.OperatorRequest;
@@ -38,7 +38,7 @@ public final class DescriptionExchange {
         this.loop = loop;
     }
 
-    /** Returns the service, which follows those of replication in the listener. Thread-safe. */
+    /** Returns the service, the first extra one of the broker's replication port. Thread-safe. */
     public Network.Service getService() {
         return new Network.Service(loop, connection -> {
             FrameReceiver receiver = new FrameReceiver();
@@ -60,7 +60,7 @@ public final class DescriptionExchange {
     CompletableFuture<Optional<BrokerDescription>> fetchDescription(BrokerRegistration broker) {
         FrameReceiver receiver = new FrameReceiver();
         receiver.closeAfterCompletion(network.connect(
-                broker.replicationAddress(), ShardReplication.countServices(broker.shardCount()), loop, receiver));
+                broker.replicationAddress(), Broker.getExtraServiceIndex(broker.shardCount()), loop, receiver));
         return receiver.frame.thenApply(frame -> frame.flatMap(DescriptionExchange::decodeDescription));
     }
 
