@@ -40,6 +40,8 @@ final class ProposalQueue {
     /** No further proposal joins an entry with this many records. */
     private static final int RECORD_COUNT_THRESHOLD = 2000;
 
+    private static final int SETTING_CHARACTERS_PER_WEIGHT = 256;
+
     private final ConsensusLog log;
     private final Supplier<ControllerState> stateSupplier;
     private final int maxProposalsPerEntry;
@@ -150,6 +152,12 @@ final class ProposalQueue {
             case MetadataRecord.PartitionsAdded added -> added.states().size();
             case MetadataRecord.AclsChanged changed ->
                 changed.addedAcls().size() + changed.removedAcls().size();
+            case MetadataRecord.TopicChanged changed ->
+                1
+                        + changed.config().explicitSettings().values().stream()
+                                        .mapToInt(String::length)
+                                        .sum()
+                                / SETTING_CHARACTERS_PER_WEIGHT;
             default -> 1;
         };
     }

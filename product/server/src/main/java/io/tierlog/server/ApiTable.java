@@ -1,5 +1,6 @@
 package io.tierlog.server;
 
+import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.server.admin.AlterConfigsHandler;
 import io.tierlog.server.admin.AlterPartitionReassignmentsHandler;
@@ -12,6 +13,8 @@ import io.tierlog.server.admin.DescribeLogDirsHandler;
 import io.tierlog.server.admin.ElectLeadersHandler;
 import io.tierlog.server.admin.ListPartitionReassignmentsHandler;
 import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.Failures;
+import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardServices;
 import io.tierlog.server.cluster.ApiVersionsHandler;
 import io.tierlog.server.cluster.DescribeClusterHandler;
@@ -28,6 +31,7 @@ import io.tierlog.server.group.MembershipHandlers;
 import io.tierlog.server.group.OffsetHandlers;
 import io.tierlog.server.produce.InitProducerIdHandler;
 import io.tierlog.server.produce.ProduceExchange;
+import io.tierlog.server.security.AccessRules;
 import io.tierlog.server.security.AclHandlers;
 import io.tierlog.server.security.CredentialHandlers;
 import io.tierlog.server.security.QuotaHandlers;
@@ -36,9 +40,14 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
 /** The request types of one shard and their handlers. What is registered here is advertised, in all stable versions. */
@@ -46,8 +55,11 @@ final class ApiTable {
     private final Map<ApiKeys, ApiHandler<AbstractRequest>> handlers = new EnumMap<>(ApiKeys.class);
     private final ApiVersionsHandler apiVersionsHandler;
     private final SaslHandlers saslHandlers;
+    private final InitProducerIdHandler producerIds;
+    private final boolean requiresAuthentication;
 
     ApiTable(ShardServices services, GroupCoordinator coordinator) {
+        requiresAuthentication = services.requiresAuthentication();
         saslHandlers = new SaslHandlers(services);
         apiVersionsHandler = new ApiVersionsHandler(services, this::listVersions);
         registerHandler(ApiKeys.API_VERSIONS, apiVersionsHandler);
@@ -57,8 +69,7 @@ final class ApiTable {
         registerGroupHandlers(services, new GroupAccess(coordinator));
         registerSecurityHandlers(services);
 
-        InitProducerIdHandler producerIds = new InitProducerIdHandler(services);
-        services.getEventLoop().execute(producerIds::allocateSpareBlock);
+        producerIds = new InitProducerIdHandler(services);
         registerHandler(ApiKeys.INIT_PRODUCER_ID, producerIds);
         registerHandler(ApiKeys.FETCH, new FetchHandler(services));
         registerHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(services));
@@ -82,6 +93,44 @@ final class ApiTable {
     @Nullable
     ApiHandler<AbstractRequest> findHandler(ApiKeys apiKey, short version) {
         return version <= apiKey.latestVersion(false) ? handlers.get(apiKey) : null;
+    }
+
+    /** Authorizes and handles {@code request}. A failure stands for the request type's error response. */
+    CompletableFuture<? extends ApiMessage> handleRequest(RequestContext context, AbstractRequest request) {
+        try {
+            ApiHandler<AbstractRequest> handler = findHandler(request.apiKey(), request.version());
+            if (handler == null) {
+                throw createUnsupportedRefusal(request);
+            }
+            if (requiresAuthentication && context.grantedPermissions() != null) {
+                AccessRules.authorizeRequest(context.getPermissions(), request.apiKey());
+            }
+            return handler.handleRequest(context, request);
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    static RequestException createUnsupportedRefusal(AbstractRequest request) {
+        return new RequestException(
+                Errors.UNSUPPORTED_VERSION,
+                "Tierlog does not support %s version=%d".formatted(request.apiKey().name, request.version()));
+    }
+
+    /** Returns the failure for a version that the library cannot parse, which closes the connection. */
+    static InvalidRequestException createVersionRefusal(RequestHeader header) {
+        return new InvalidRequestException(
+                "%s version=%d is not supported".formatted(header.apiKey().name, header.apiVersion()));
+    }
+
+    static ApiMessage createErrorResponse(AbstractRequest request, RequestException refusal) {
+        return request.getErrorResponse(0, refusal.getError().exception(Failures.formatMessage(refusal)))
+                .data();
+    }
+
+    /** Requests the first producer ids, before a producer needs them. */
+    void prepareProducerIds() {
+        producerIds.allocateSpareBlock();
     }
 
     SaslHandlers getSaslHandlers() {

@@ -113,6 +113,7 @@ public final class BrokerProcess implements AutoCloseable {
                     services,
                     broker.getLogServices(),
                     broker.getConnectionLoopServices(),
+                    broker::getImage,
                     CoordinatorConfig.createDefault(
                             config.offsetsRetention(), budget.heap().groupStateBytes()),
                     ListenerConfig.createDefault(

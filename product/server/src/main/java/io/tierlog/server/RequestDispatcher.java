@@ -2,11 +2,8 @@ package io.tierlog.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.metadata.access.Permissions;
-import io.tierlog.server.api.ApiHandler;
-import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.FutureExchange;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardServices;
@@ -22,10 +19,8 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -37,11 +32,21 @@ final class RequestDispatcher implements RequestProcessor {
     private final ShardServices services;
     private final ApiTable apiTable;
     private final OperatorHandler operatorHandler;
+    private final BackgroundRequests largeRequests;
+    private final BackgroundRequests scanningRequests;
 
-    RequestDispatcher(ShardServices services, GroupCoordinator coordinator) {
+    /** Creates a dispatcher. The two queues are separate so that a large request does not delay a small administrative one. */
+    RequestDispatcher(
+            ShardServices services,
+            GroupCoordinator coordinator,
+            BackgroundRequests largeRequests,
+            BackgroundRequests scanningRequests) {
+        this.largeRequests = largeRequests;
+        this.scanningRequests = scanningRequests;
         this.services = services;
         this.apiTable = new ApiTable(services, coordinator);
         this.operatorHandler = new OperatorHandler(services);
+        services.getEventLoop().execute(apiTable::prepareProducerIds);
     }
 
     @Override
@@ -66,40 +71,67 @@ final class RequestDispatcher implements RequestProcessor {
 
     private Exchange parseKafkaRequest(
             ClientConnection connection, @Nullable Permissions permissions, ByteBuffer buffer) {
-        RequestHeader header = RequestHeader.parse(buffer);
+        short apiKeyId = buffer.getShort(0);
+        boolean isMovable = !RequestCosts.isBoundToConnection(apiKeyId);
+        if (isMovable && RequestCosts.isLargeFrame(buffer.capacity())) {
+            return submitRequest(largeRequests, connection, permissions, buffer);
+        }
+        RequestReader reader = new RequestReader(buffer.duplicate(), RequestCosts.getMaxInlineEntryCount(apiKeyId));
+        RequestHeader header;
+        AbstractRequest request;
+        try {
+            header = reader.readHeader();
+            if (!header.isApiVersionSupported()) {
+                return refuseVersion(connection, header);
+            }
+            request = reader.readBody(header);
+        } catch (RequestReader.EntryLimitException e) {
+            if (!isMovable) {
+                throw e;
+            }
+            return submitRequest(largeRequests, connection, permissions, buffer);
+        }
+        return RequestCosts.scansCluster(request, services.getImage())
+                ? submitRequest(scanningRequests, connection, permissions, buffer)
+                : createExchange(new RequestContext(header, connection, permissions, services.getEventLoop()), request);
+    }
+
+    private Exchange submitRequest(
+            BackgroundRequests queue,
+            ClientConnection connection,
+            @Nullable Permissions permissions,
+            ByteBuffer frame) {
+        return new BackgroundExchange(
+                connection,
+                services.getEventLoop(),
+                queue.submitRequest(connection, Objects.requireNonNull(permissions), frame));
+    }
+
+    private Exchange createExchange(RequestContext context, AbstractRequest request) {
+        ClientConnection connection = context.connection();
+        RequestHeader header = context.header();
         ApiKeys apiKey = header.apiKey();
         short version = header.apiVersion();
-        if (!header.isApiVersionSupported()) {
-            return refuseVersion(connection, header);
-        }
-        AbstractRequest request = AbstractRequest.parseRequest(apiKey, version, new RequestReader(buffer)).request;
-        ApiHandler<AbstractRequest> handler = apiTable.findHandler(apiKey, version);
-        if (handler == null) {
-            RequestException refusal = new RequestException(
-                    Errors.UNSUPPORTED_VERSION,
-                    "Tierlog does not support %s version=%d".formatted(apiKey.name, version));
-            return createFixedExchange(connection, header, createErrorResponse(request, refusal), version);
+        if (apiTable.findHandler(apiKey, version) == null) {
+            return createFixedExchange(
+                    connection,
+                    header,
+                    ApiTable.createErrorResponse(request, ApiTable.createUnsupportedRefusal(request)),
+                    version);
         }
         return new FutureExchange(
                 connection,
                 services.getEventLoop(),
                 header.correlationId(),
                 apiKey.responseHeaderVersion(version) >= 1,
-                () -> {
-                    if (permissions != null && services.requiresAuthentication()) {
-                        AccessRules.authorizeRequest(permissions, apiKey);
-                    }
-                    return handler.handleRequest(new RequestContext(header, connection, permissions), request)
-                            .thenApply(response -> createBody(response, version));
-                },
-                refusal -> createBody(createErrorResponse(request, refusal), version));
+                () -> apiTable.handleRequest(context, request).thenApply(response -> createBody(response, version)),
+                refusal -> createBody(ApiTable.createErrorResponse(request, refusal), version));
     }
 
     /** Only ApiVersions has a response that a client of an unknown version can read. */
     private Exchange refuseVersion(ClientConnection connection, RequestHeader header) {
         if (header.apiKey() != ApiKeys.API_VERSIONS) {
-            throw new InvalidRequestException(
-                    "%s version=%d is not supported".formatted(header.apiKey().name, header.apiVersion()));
+            throw ApiTable.createVersionRefusal(header);
         }
         return createFixedExchange(
                 connection, header, apiTable.getApiVersionsHandler().createResponse(Errors.UNSUPPORTED_VERSION), (short)
@@ -120,28 +152,7 @@ final class RequestDispatcher implements RequestProcessor {
                 _ -> body);
     }
 
-    private static ApiMessage createErrorResponse(AbstractRequest request, RequestException refusal) {
-        return request.getErrorResponse(0, refusal.getError().exception(Failures.formatMessage(refusal)))
-                .data();
-    }
-
     private static Consumer<ResponseWriter> createBody(ApiMessage response, short version) {
         return writer -> writer.writeMessage(response, version);
-    }
-
-    /** Refuses a string that a response could not repeat, because decoding expanded its invalid bytes. */
-    private static final class RequestReader extends ByteBufferAccessor {
-        RequestReader(ByteBuffer buffer) {
-            super(buffer);
-        }
-
-        @Override
-        public String readString(int length) {
-            String value = super.readString(length);
-            if (ByteBufUtil.utf8Bytes(value) > Short.MAX_VALUE) {
-                throw new InvalidRequestException("A string with length=%d is not valid UTF-8".formatted(length));
-            }
-            return value;
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.state;
 
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
@@ -146,10 +147,12 @@ public final class OffsetRequests {
                         "groupId=%s has members whose topics are unknown".formatted(request.groupId())));
         OffsetDeleteResponseData response = new OffsetDeleteResponseData();
         List<PartitionId> partitionIds = new ArrayList<>();
+        List<OffsetDeleteResponseTopic> responseTopics = new ArrayList<>();
         for (var requestTopic : request.topics()) {
             Topic topic = imageSupplier.get().getTopic(requestTopic.name());
             var responseTopic = new OffsetDeleteResponseTopic().setName(requestTopic.name());
-            response.topics().add(responseTopic);
+            responseTopics.add(responseTopic);
+            List<OffsetDeleteResponsePartition> results = new ArrayList<>();
             for (var partition : requestTopic.partitions()) {
                 Errors error = Errors.NONE;
                 if (topic == null || !hasPartition(topic, partition.partitionIndex())) {
@@ -159,13 +162,18 @@ public final class OffsetRequests {
                 } else {
                     partitionIds.add(new PartitionId(topic.topicId(), partition.partitionIndex()));
                 }
-                responseTopic
-                        .partitions()
-                        .add(new OffsetDeleteResponsePartition()
-                                .setPartitionIndex(partition.partitionIndex())
-                                .setErrorCode(error.code()));
+                results.add(new OffsetDeleteResponsePartition()
+                        .setPartitionIndex(partition.partitionIndex())
+                        .setErrorCode(error.code()));
             }
+            KeyedEntries.addIndexedEntries(
+                    responseTopic.partitions(),
+                    results,
+                    OffsetDeleteResponsePartition::partitionIndex,
+                    OffsetDeleteResponsePartition::setPartitionIndex);
         }
+        KeyedEntries.addNamedEntries(
+                response.topics(), responseTopics, OffsetDeleteResponseTopic::name, OffsetDeleteResponseTopic::setName);
         group.removeOffsets(partitionIds);
         recordWriter.accept(new GroupRecord.OffsetsDeleted(request.groupId(), partitionIds));
         return response;

@@ -1,7 +1,10 @@
 package io.tierlog.metadata.access;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
@@ -23,6 +26,13 @@ public record AccessControl(
 
     public AccessControl withAcls(List<AclEntry> addedAcls, List<AclEntry> removedAcls) {
         return new AccessControl(credentials, acls.minusAll(removedAcls).plusAll(addedAcls), quotas);
+    }
+
+    /** Returns the bindings of one resource pattern. */
+    public Set<AclEntry> findBindings(ResourceType type, PatternType pattern, String name) {
+        return acls.subSet(
+                AclEntry.createLowerBound(type, pattern, name, ""),
+                AclEntry.createLowerBound(type, pattern, name + "\0", ""));
     }
 
     /** Replaces all quotas of {@code entity}. */

@@ -24,6 +24,11 @@ public record AclEntry(
             .thenComparing(AclEntry::operation)
             .thenComparing(AclEntry::permissionType);
 
+    /** A stored binding has a host, so it sorts after this one. */
+    static AclEntry createLowerBound(ResourceType type, PatternType pattern, String name, String principal) {
+        return new AclEntry(type, pattern, name, principal, "", AclOperation.UNKNOWN, AclPermissionType.UNKNOWN);
+    }
+
     @Override
     public int compareTo(AclEntry other) {
         return ORDER.compare(this, other);

@@ -149,7 +149,7 @@ public final class Permissions {
         collectBindings(acls, type, PatternType.LITERAL, WILDCARD, bindings);
         // Every prefix of the name that has bindings sorts at or below it, so each step skips to the next candidate.
         for (String prefix = name; !prefix.isEmpty(); ) {
-            AclEntry nearest = acls.lower(createLowerBound(type, PatternType.PREFIXED, prefix + "\0", ""));
+            AclEntry nearest = acls.lower(AclEntry.createLowerBound(type, PatternType.PREFIXED, prefix + "\0", ""));
             if (nearest == null || nearest.resourceType() != type || nearest.patternType() != PatternType.PREFIXED) {
                 break;
             }
@@ -178,8 +178,8 @@ public final class Permissions {
             String name,
             List<AclEntry> bindings) {
         for (String candidate : List.of(principal, WILDCARD_PRINCIPAL)) {
-            AclEntry end = createLowerBound(type, pattern, name, candidate + "\0");
-            for (AclEntry acl = entries.ceiling(createLowerBound(type, pattern, name, candidate));
+            AclEntry end = AclEntry.createLowerBound(type, pattern, name, candidate + "\0");
+            for (AclEntry acl = entries.ceiling(AclEntry.createLowerBound(type, pattern, name, candidate));
                     acl != null && acl.compareTo(end) < 0;
                     acl = entries.higher(acl)) {
                 if (matchesHost(acl)) {
@@ -203,10 +203,5 @@ public final class Permissions {
             }
         }
         return operations;
-    }
-
-    /** A stored binding has a host, so it sorts after this one. */
-    private static AclEntry createLowerBound(ResourceType type, PatternType pattern, String name, String principal) {
-        return new AclEntry(type, pattern, name, principal, "", AclOperation.UNKNOWN, AclPermissionType.UNKNOWN);
     }
 }

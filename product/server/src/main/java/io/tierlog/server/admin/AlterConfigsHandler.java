@@ -42,7 +42,12 @@ public final class AlterConfigsHandler {
     private record Change(
             String name, byte operation, @Nullable String value) {}
 
-    private record Resource(byte typeId, String name) {}
+    private record Resource(byte typeId, String name) implements Comparable<Resource> {
+        @Override
+        public int compareTo(Resource other) {
+            return typeId != other.typeId ? Byte.compare(typeId, other.typeId) : name.compareTo(other.name);
+        }
+    }
 
     private record Alteration(Resource resource, List<Change> changes, ResponseCollector.ErrorSink errorSink) {}
 
@@ -104,7 +109,7 @@ public final class AlterConfigsHandler {
             R response) {
         Duplicates<Resource> duplicates = new Duplicates<>(alterations.stream().map(Alteration::resource));
         return services.confirmImage().thenCompose(image -> {
-            ResponseCollector collector = new ResponseCollector();
+            ResponseCollector collector = new ResponseCollector(services.getEventLoop());
             for (Alteration alteration : alterations) {
                 collector.addOperation(
                         () -> alterResource(

@@ -8,6 +8,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.concurrent.CompletableFuture;
@@ -31,15 +32,17 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
     @Override
     public CompletableFuture<AlterPartitionReassignmentsResponseData> handleRequest(
             RequestContext context, AlterPartitionReassignmentsRequest request) {
-        return services.confirmImage().thenCompose(image -> reassignPartitions(image, request.data()));
+        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
+        return services.confirmImage(deadline)
+                .thenCompose(image -> reassignPartitions(image, request.data(), deadline));
     }
 
     private CompletableFuture<AlterPartitionReassignmentsResponseData> reassignPartitions(
-            MetadataImage image, AlterPartitionReassignmentsRequestData request) {
+            MetadataImage image, AlterPartitionReassignmentsRequestData request, RequestDeadline deadline) {
         AlterPartitionReassignmentsResponseData response = new AlterPartitionReassignmentsResponseData()
                 .setAllowReplicationFactorChange(request.allowReplicationFactorChange())
                 .setErrorMessage(null);
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (ReassignableTopic topic : request.topics()) {
             ReassignableTopicResponse topicResult = new ReassignableTopicResponse().setName(topic.name());
             response.responses().add(topicResult);
@@ -56,7 +59,7 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
                         (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             }
         }
-        return collector.completeWith(response);
+        return collector.completeWith(response, deadline);
     }
 
     private CompletableFuture<ControllerRequest.Done> reassignPartition(

@@ -7,6 +7,7 @@ import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Duplicates;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.List;
@@ -30,16 +31,20 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
     @Override
     public CompletableFuture<CreatePartitionsResponseData> handleRequest(
             RequestContext context, CreatePartitionsRequest request) {
-        return services.confirmImage()
-                .thenCompose(image -> createPartitions(context.getPermissions(), image, request.data()));
+        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
+        return services.confirmImage(deadline)
+                .thenCompose(image -> createPartitions(context.getPermissions(), image, request.data(), deadline));
     }
 
     private CompletableFuture<CreatePartitionsResponseData> createPartitions(
-            Permissions permissions, MetadataImage image, CreatePartitionsRequestData request) {
+            Permissions permissions,
+            MetadataImage image,
+            CreatePartitionsRequestData request,
+            RequestDeadline deadline) {
         Duplicates<String> duplicates =
                 new Duplicates<>(request.topics().stream().map(CreatePartitionsTopic::name));
         CreatePartitionsResponseData response = new CreatePartitionsResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (CreatePartitionsTopic topic : request.topics()) {
             CreatePartitionsTopicResult result = new CreatePartitionsTopicResult().setName(topic.name());
             response.results().add(result);
@@ -62,6 +67,6 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
                     },
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }
-        return collector.completeWith(response);
+        return collector.completeWith(response, deadline);
     }
 }

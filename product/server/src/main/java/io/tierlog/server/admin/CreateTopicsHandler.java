@@ -9,13 +9,16 @@ import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Duplicates;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
@@ -23,6 +26,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
@@ -39,9 +43,13 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
     public CompletableFuture<CreateTopicsResponseData> handleRequest(
             RequestContext context, CreateTopicsRequest request) {
         CreateTopicsRequestData data = request.data();
+        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
+
         Duplicates<String> duplicates = new Duplicates<>(data.topics().stream().map(CreatableTopic::name));
         CreateTopicsResponseData response = new CreateTopicsResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        // Most settings are equal in all topics, and one object for each would take 30 times the heap.
+        Map<SettingDescription, CreatableTopicConfigs> sharedConfigs = new ConcurrentHashMap<>();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (CreatableTopic topic : data.topics()) {
             CreatableTopicResult result =
                     new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
@@ -52,27 +60,29 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
                             context.getPermissions().requireTopic(topic.name(), AclOperation.CREATE);
                         }
                         duplicates.requireUnique(topic.name());
-                        return createTopic(topic, data.validateOnly());
+                        return createTopic(topic, data.validateOnly(), deadline);
                     },
-                    created -> describeTopic(result, created, data.validateOnly()),
+                    created -> describeTopic(result, created, data.validateOnly(), sharedConfigs),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }
-        return collector.completeWith(response);
+        return collector.completeWith(response, deadline);
     }
 
-    private CompletableFuture<CreatedTopic> createTopic(CreatableTopic topic, boolean validateOnly) {
+    private CompletableFuture<CreatedTopic> createTopic(
+            CreatableTopic topic, boolean validateOnly, RequestDeadline deadline) {
         ImageQueries.requireUserTopic(topic.name(), "create");
         SortedMap<String, String> settings = new TreeMap<>();
         topic.configs()
                 .forEach(config ->
                         settings.put(config.name(), ConfigResources.requireValue(config.name(), config.value())));
-        return services.callConfirmedController(new ControllerRequest.CreateTopic(
+        var creation = new ControllerRequest.CreateTopic(
                 topic.name(),
                 topic.numPartitions(),
                 topic.replicationFactor(),
                 orderAssignments(topic),
                 settings,
-                validateOnly));
+                validateOnly);
+        return services.confirmImage(deadline).thenCompose(_ -> services.callController(creation));
     }
 
     private static List<List<Integer>> orderAssignments(CreatableTopic topic) {
@@ -89,17 +99,24 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
         return assignments;
     }
 
-    private static void describeTopic(CreatableTopicResult result, CreatedTopic created, boolean validateOnly) {
+    private static void describeTopic(
+            CreatableTopicResult result,
+            CreatedTopic created,
+            boolean validateOnly,
+            Map<SettingDescription, CreatableTopicConfigs> sharedConfigs) {
         result.setTopicId(validateOnly ? Uuid.ZERO_UUID : ImageQueries.convertToKafkaId(created.topicId()))
                 .setNumPartitions(created.partitionCount())
                 .setReplicationFactor((short) created.replicationFactor());
         for (SettingDescription setting :
                 TopicConfig.parseSettings(created.settings()).describeSettings(created.replicationFactor())) {
             result.configs()
-                    .add(new CreateTopicsResponseData.CreatableTopicConfigs()
-                            .setName(setting.name())
-                            .setValue(setting.value())
-                            .setConfigSource(ConfigResources.getSource(ConfigResource.Type.TOPIC, setting.explicit())));
+                    .add(sharedConfigs.computeIfAbsent(
+                            setting,
+                            _ -> new CreatableTopicConfigs()
+                                    .setName(setting.name())
+                                    .setValue(setting.value())
+                                    .setConfigSource(
+                                            ConfigResources.getSource(ConfigResource.Type.TOPIC, setting.explicit()))));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tierlog.server.admin;
 
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -10,6 +11,8 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -39,14 +42,16 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
     private CompletableFuture<DeleteRecordsResponseData> deleteRecords(
             Permissions permissions, MetadataImage image, DeleteRecordsRequestData request) {
         DeleteRecordsResponseData response = new DeleteRecordsResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        List<DeleteRecordsTopicResult> topicResults = new ArrayList<>();
         for (DeleteRecordsTopic topic : request.topics()) {
             DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
-            response.topics().add(topicResult);
+            topicResults.add(topicResult);
+            List<DeleteRecordsPartitionResult> results = new ArrayList<>();
             for (DeleteRecordsPartition partition : topic.partitions()) {
                 DeleteRecordsPartitionResult result =
                         new DeleteRecordsPartitionResult().setPartitionIndex(partition.partitionIndex());
-                topicResult.partitions().add(result);
+                results.add(result);
                 collector.addOperation(
                         () -> {
                             permissions.requireTopic(topic.name(), AclOperation.DELETE);
@@ -55,7 +60,14 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
                         result::setLowWatermark,
                         (code, _) -> result.setErrorCode(code).setLowWatermark(-1));
             }
+            KeyedEntries.addIndexedEntries(
+                    topicResult.partitions(),
+                    results,
+                    DeleteRecordsPartitionResult::partitionIndex,
+                    DeleteRecordsPartitionResult::setPartitionIndex);
         }
+        KeyedEntries.addNamedEntries(
+                response.topics(), topicResults, DeleteRecordsTopicResult::name, DeleteRecordsTopicResult::setName);
         return collector.completeWith(response);
     }
 

@@ -1,5 +1,6 @@
 package io.tierlog.server.admin;
 
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
@@ -9,8 +10,10 @@ import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Duplicates;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
@@ -32,30 +35,39 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
     @Override
     public CompletableFuture<DeleteTopicsResponseData> handleRequest(
             RequestContext context, DeleteTopicsRequest request) {
-        return services.confirmImage()
-                .thenCompose(image -> deleteTopics(context.getPermissions(), image, request.topics()));
+        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
+        return services.confirmImage(deadline)
+                .thenCompose(image -> deleteTopics(context.getPermissions(), image, request.topics(), deadline));
     }
 
     private CompletableFuture<DeleteTopicsResponseData> deleteTopics(
-            Permissions permissions, MetadataImage image, List<DeleteTopicState> topics) {
-        Duplicates<DeleteTopicState> duplicates = new Duplicates<>(topics.stream());
+            Permissions permissions, MetadataImage image, List<DeleteTopicState> topics, RequestDeadline deadline) {
+        Duplicates<String> duplicates = new Duplicates<>(topics.stream().map(DeleteTopicsHandler::formatKey));
+        List<DeletableTopicResult> results = new ArrayList<>();
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (DeleteTopicState requestTopic : topics) {
             DeletableTopicResult result =
                     new DeletableTopicResult().setName(requestTopic.name()).setTopicId(requestTopic.topicId());
             collector.addOperation(
                     () -> {
-                        duplicates.requireUnique(requestTopic);
+                        duplicates.requireUnique(formatKey(requestTopic));
                         Topic topic = resolveTopic(permissions, image, requestTopic);
                         result.setName(topic.name()).setTopicId(ImageQueries.convertToKafkaId(topic.topicId()));
                         return services.callController(new ControllerRequest.DeleteTopic(topic.topicId()));
                     },
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
-            // The name is the key of the collection, so it is set first.
-            response.responses().add(result);
+            results.add(result);
         }
-        return collector.completeWith(response);
+        return collector.completeWith(response, deadline).thenApply(_ -> {
+            KeyedEntries.addNamedEntries(
+                    response.responses(), results, DeletableTopicResult::name, DeletableTopicResult::setName);
+            return response;
+        });
+    }
+
+    private static String formatKey(DeleteTopicState topic) {
+        return topic.name() == null ? "topicId=" + topic.topicId() : topic.name();
     }
 
     private static Topic resolveTopic(Permissions permissions, MetadataImage image, DeleteTopicState topic) {

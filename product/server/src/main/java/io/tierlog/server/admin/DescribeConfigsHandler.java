@@ -9,7 +9,11 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
@@ -25,6 +29,8 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** Answers DescribeConfigs for topics and for this broker. */
 public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsRequest> {
+    private record SharedSetting(ConfigResource.Type type, SettingDescription setting) {}
+
     private final ShardServices services;
 
     public DescribeConfigsHandler(ShardServices services) {
@@ -41,9 +47,14 @@ public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsR
     private CompletableFuture<DescribeConfigsResponseData> describeResources(
             Permissions permissions, MetadataImage image, DescribeConfigsRequestData request) {
         DescribeConfigsResponseData response = new DescribeConfigsResponseData();
-        ResponseCollector collector = new ResponseCollector();
-        for (DescribeConfigsResource resource :
-                request.resources().stream().distinct().toList()) {
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        // Most settings are equal in all topics, and one object for each would take 30 times the heap.
+        Map<SharedSetting, DescribeConfigsResourceResult> sharedResults = new HashMap<>();
+        Set<String> describedResources = new HashSet<>();
+        for (DescribeConfigsResource resource : request.resources()) {
+            if (!describedResources.add(resource.toString())) {
+                continue;
+            }
             DescribeConfigsResult result = new DescribeConfigsResult()
                     .setResourceType(resource.resourceType())
                     .setResourceName(resource.resourceName())
@@ -57,7 +68,7 @@ public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsR
                                 resource.resourceName(),
                                 AclOperation.DESCRIBE_CONFIGS);
                         return CompletableFuture.completedFuture(
-                                describeResource(image, resource, request.includeSynonyms()));
+                                describeResource(image, resource, request.includeSynonyms(), sharedResults));
                     },
                     result::setConfigs,
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
@@ -66,7 +77,10 @@ public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsR
     }
 
     private List<DescribeConfigsResourceResult> describeResource(
-            MetadataImage image, DescribeConfigsResource resource, boolean includeSynonyms) {
+            MetadataImage image,
+            DescribeConfigsResource resource,
+            boolean includeSynonyms,
+            Map<SharedSetting, DescribeConfigsResourceResult> sharedResults) {
         ConfigResource.Type type = ConfigResources.requireSupportedType(resource.resourceType());
         List<SettingDescription> settings = type == ConfigResource.Type.TOPIC
                 ? ImageQueries.requireTopic(image, resource.resourceName()).describeSettings()
@@ -74,7 +88,8 @@ public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsR
         List<String> keys = resource.configurationKeys();
         return settings.stream()
                 .filter(setting -> keys == null || keys.isEmpty() || keys.contains(setting.name()))
-                .map(setting -> convertSetting(type, setting, includeSynonyms))
+                .map(setting -> sharedResults.computeIfAbsent(
+                        new SharedSetting(type, setting), _ -> convertSetting(type, setting, includeSynonyms)))
                 .toList();
     }
 

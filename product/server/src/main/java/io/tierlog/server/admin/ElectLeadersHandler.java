@@ -8,6 +8,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.List;
@@ -32,13 +33,14 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
     @Override
     public CompletableFuture<ElectLeadersResponseData> handleRequest(
             RequestContext context, ElectLeadersRequest request) {
-        return services.confirmImage().thenCompose(image -> electLeaders(image, request.data()));
+        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
+        return services.confirmImage(deadline).thenCompose(image -> electLeaders(image, request.data(), deadline));
     }
 
     private CompletableFuture<ElectLeadersResponseData> electLeaders(
-            MetadataImage image, ElectLeadersRequestData request) {
+            MetadataImage image, ElectLeadersRequestData request, RequestDeadline deadline) {
         ElectLeadersResponseData response = new ElectLeadersResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (ElectLeadersRequestData.TopicPartitions topic :
                 request.topicPartitions() == null ? findCandidates(image) : request.topicPartitions()) {
             ReplicaElectionResult topicResult = new ReplicaElectionResult().setTopic(topic.topic());
@@ -53,7 +55,7 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
                         (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             }
         }
-        return collector.completeWith(response);
+        return collector.completeWith(response, deadline);
     }
 
     private CompletableFuture<ControllerRequest.Done> electLeader(PartitionId partitionId, byte electionType) {

@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
-/** The keys that occur more than once in a request, each of whose entries Kafka refuses. */
-public final class Duplicates<K> {
+/** The keys that occur more than once in a request, each of whose entries Kafka refuses. Comparable keys keep hash collisions cheap. */
+public final class Duplicates<K extends Comparable<K>> {
     private final Set<K> duplicateKeys = new HashSet<>();
 
     public Duplicates(Stream<K> keys) {

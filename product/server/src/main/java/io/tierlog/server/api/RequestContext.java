@@ -1,6 +1,7 @@
 package io.tierlog.server.api;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.network.ClientConnection;
@@ -8,11 +9,12 @@ import java.util.Objects;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
-/** The origin of one request. {@code connection} is used only on its shard. */
+/** The origin of one request. {@code connection} is used only on its shard; the handler runs on {@code loop}. */
 public record RequestContext(
         RequestHeader header,
         ClientConnection connection,
-        @Nullable Permissions grantedPermissions) {
+        @Nullable Permissions grantedPermissions,
+        EventLoop loop) {
     /** Returns what the sender could do when the request arrived. A login request has no permissions. */
     public Permissions getPermissions() {
         return Objects.requireNonNull(grantedPermissions);

@@ -1,7 +1,9 @@
 package io.tierlog.server.api;
 
 import io.tierlog.common.RequestException;
-import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +11,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Runs the independent operations of one request, each of which fills in its own entry of the response. */
+/**
+ * Runs the independent operations of one request, each of which fills in its own entry of the response. They start in
+ * batches, so that the work of other clients never queues behind more than a batch at a shard or at the controller. Owned
+ * by the event loop of the request.
+ */
 public final class ResponseCollector {
     /** Receives the error of one operation. */
     @FunctionalInterface
@@ -18,13 +24,54 @@ public final class ResponseCollector {
     }
 
     /** Every partition of a cluster fits; more entries only add work. */
-    private static final int MAX_OPERATION_COUNT = MetadataLimits.MAX_PARTITION_COUNT;
+    private static final int MAX_OPERATION_COUNT = 32_768;
 
-    private final List<CompletableFuture<?>> operations = new ArrayList<>();
+    private static final int DEFAULT_BATCH_SIZE = 256;
 
-    /** Starts {@code operation}, which may also throw its refusal. The callbacks run on any thread. */
+    /** The next batch starts after this time even if an operation still waits, as for an unavailable partition. */
+    private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(250);
+
+    /** {@code finished} completes after a callback has received {@code result}. */
+    private record Operation<T>(
+            Supplier<CompletableFuture<T>> action, CompletableFuture<T> result, CompletableFuture<Boolean> finished) {
+        void start() {
+            try {
+                CompletableFuture<T> _ = action.get().whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        result.complete(value);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+            }
+        }
+    }
+
+    private final EventLoop loop;
+    private final int batchSize;
+    private final List<Operation<?>> operations = new ArrayList<>();
+    private int startedCount;
+
+    public ResponseCollector(EventLoop loop) {
+        this(loop, DEFAULT_BATCH_SIZE);
+    }
+
+    public ResponseCollector(EventLoop loop, int batchSize) {
+        this.loop = loop;
+        this.batchSize = batchSize;
+    }
+
+    /** Adds {@code operation}, which starts on the loop and may also throw its refusal. The callbacks run on any thread. */
     public <T> void addOperation(Supplier<CompletableFuture<T>> operation, Consumer<T> onSuccess, ErrorSink onFailure) {
-        operations.add(startOperation(operation).handle((value, failure) -> {
+        if (operations.size() >= MAX_OPERATION_COUNT) {
+            onFailure.setError(
+                    Errors.INVALID_REQUEST.code(), "The request has more than " + MAX_OPERATION_COUNT + " entries");
+            return;
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        operations.add(new Operation<>(operation, result, result.handle((value, failure) -> {
             if (failure == null) {
                 onSuccess.accept(value);
             } else {
@@ -32,29 +79,65 @@ public final class ResponseCollector {
                 onFailure.setError(refusal.getError().code(), Failures.formatMessage(refusal));
             }
             return true;
-        }));
+        })));
     }
 
-    /** Starts an operation whose success leaves its entry unchanged. */
+    /** Adds an operation whose success leaves its entry unchanged. */
     public <T> void addOperation(Supplier<CompletableFuture<T>> operation, ErrorSink onFailure) {
         addOperation(operation, _ -> {}, onFailure);
     }
 
-    /** Returns {@code response} once every operation has finished. */
+    /** Starts the operations, and returns {@code response} once all have finished; on the loop, if there are several batches. */
     public <R> CompletableFuture<R> completeWith(R response) {
-        return CompletableFuture.allOf(operations.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> response);
+        CompletableFuture<Void> finished = awaitOperations(operations);
+        startBatch();
+        if (operations.size() <= batchSize) {
+            return finished.thenApply(_ -> response);
+        }
+        CompletableFuture<R> result = new CompletableFuture<>();
+        loop.handleCompletion(finished, _ -> result.complete(response), result::completeExceptionally);
+        return result;
     }
 
-    private <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
-        try {
-            if (operations.size() >= MAX_OPERATION_COUNT) {
-                throw new RequestException(
-                        Errors.INVALID_REQUEST, "The request has more than %d entries".formatted(MAX_OPERATION_COUNT));
+    /** Like {@link #completeWith(Object)}, but the operations that have not finished by {@code deadline} time out. */
+    public <R> CompletableFuture<R> completeWith(R response, RequestDeadline deadline) {
+        Timer timer = loop.schedule(deadline.getRemainingNanos(), () -> {
+            RequestException unknownOutcome = deadline.createRefusal("the change may still take effect");
+            RequestException notStarted = deadline.createRefusal("the change was not attempted");
+            for (int index = 0; index < operations.size(); index++) {
+                operations
+                        .get(index)
+                        .result()
+                        .completeExceptionally(index < startedCount ? unknownOutcome : notStarted);
             }
-            return operation.get();
-        } catch (RequestException e) {
-            return CompletableFuture.failedFuture(e);
+            startedCount = operations.size();
+        });
+        CompletableFuture<R> result = completeWith(response);
+        loop.handleCompletion(result, _ -> timer.cancel(), _ -> timer.cancel());
+        return result;
+    }
+
+    private void startBatch() {
+        int endIndex = Math.min(operations.size(), startedCount + batchSize);
+        List<Operation<?>> batch = operations.subList(startedCount, endIndex);
+        startedCount = endIndex;
+        batch.forEach(Operation::start);
+        if (endIndex < operations.size()) {
+            Runnable startNextBatch = () -> {
+                if (startedCount == endIndex) {
+                    startBatch();
+                }
+            };
+            Timer timer = loop.schedule(MAX_BATCH_WAIT, startNextBatch);
+            Consumer<Object> finishBatch = _ -> {
+                timer.cancel();
+                startNextBatch.run();
+            };
+            loop.handleCompletion(awaitOperations(batch), finishBatch::accept, finishBatch::accept);
         }
+    }
+
+    private static CompletableFuture<Void> awaitOperations(List<Operation<?>> awaited) {
+        return CompletableFuture.allOf(awaited.stream().map(Operation::finished).toArray(CompletableFuture[]::new));
     }
 }

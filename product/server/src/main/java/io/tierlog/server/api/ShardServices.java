@@ -2,24 +2,39 @@ package io.tierlog.server.api;
 
 import io.tierlog.broker.LogService;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * What the request handlers of one shard use. Called on that shard; its futures complete there too, so their dependent
  * stages may call {@link LogService}.
  */
 public final class ShardServices {
+    private static final Duration CONFIRMATION_RETRY_DELAY = Duration.ofMillis(100);
+
     private final BrokerServices broker;
     private final LogService logService;
+    private final EventLoop loop;
+    private final Supplier<MetadataImage> imageSupplier;
     private final ImageRefresher imageRefresher;
 
     public ShardServices(BrokerServices broker, LogService logService) {
+        this(broker, logService, logService.getEventLoop(), logService::getImage);
+    }
+
+    /** Creates the services of a {@code loop} other than that of {@code logService}, on which no record is written or fetched. */
+    public ShardServices(
+            BrokerServices broker, LogService logService, EventLoop loop, Supplier<MetadataImage> imageSupplier) {
+        this.loop = loop;
+        this.imageSupplier = imageSupplier;
         this.broker = broker;
         this.logService = logService;
-        this.imageRefresher = new ImageRefresher(logService.getEventLoop(), broker.controller());
+        this.imageRefresher = new ImageRefresher(loop, broker.controller());
     }
 
     public BrokerServices getBroker() {
@@ -39,11 +54,11 @@ public final class ShardServices {
     }
 
     public EventLoop getEventLoop() {
-        return logService.getEventLoop();
+        return loop;
     }
 
     public MetadataImage getImage() {
-        return logService.getImage();
+        return imageSupplier.get();
     }
 
     /** Returns an image with everything that was committed before the call, or a possibly older one if the controller is unavailable. */
@@ -60,6 +75,32 @@ public final class ShardServices {
     /** Returns an image with everything that was committed before the call, or fails like {@link #callController}. */
     public CompletableFuture<MetadataImage> confirmImage() {
         return callController(new ControllerRequest.ReadBarrier()).thenApply(_ -> getImage());
+    }
+
+    public RequestDeadline createDeadline(int timeoutMs) {
+        return new RequestDeadline(broker.environment().clock(), timeoutMs);
+    }
+
+    /** Like {@link #confirmImage()}, but waits for a controller until {@code deadline}, and no longer. */
+    public CompletableFuture<MetadataImage> confirmImage(RequestDeadline deadline) {
+        CompletableFuture<MetadataImage> result = new CompletableFuture<>();
+        Timer timer = loop.schedule(
+                deadline.getRemainingNanos(),
+                () -> result.completeExceptionally(deadline.createRefusal("the change was not attempted")));
+        repeatConfirmation(result, timer);
+        return result;
+    }
+
+    private void repeatConfirmation(CompletableFuture<MetadataImage> result, Timer timer) {
+        if (!result.isDone()) {
+            loop.handleCompletion(
+                    confirmImage(),
+                    image -> {
+                        timer.cancel();
+                        result.complete(image);
+                    },
+                    _ -> loop.schedule(CONFIRMATION_RETRY_DELAY, () -> repeatConfirmation(result, timer)));
+        }
     }
 
     /**

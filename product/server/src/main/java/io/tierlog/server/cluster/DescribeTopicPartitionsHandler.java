@@ -1,5 +1,6 @@
 package io.tierlog.server.cluster;
 
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
@@ -9,6 +10,7 @@ import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardServices;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -21,6 +23,7 @@ import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.Descr
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Answers DescribeTopicPartitions, in pages that are ordered by topic name and partition index. */
 public final class DescribeTopicPartitionsHandler implements ApiHandler<DescribeTopicPartitionsRequest> {
@@ -52,15 +55,33 @@ public final class DescribeTopicPartitionsHandler implements ApiHandler<Describe
                         || (!request.topics().isEmpty() && !names.contains(cursor.topicName())))) {
             throw new RequestException(Errors.INVALID_REQUEST, "The cursor is outside the requested topics");
         }
-        DescribeTopicPartitionsResponseData response = new DescribeTopicPartitionsResponseData();
+        List<DescribeTopicPartitionsResponseTopic> results = new ArrayList<>();
+        DescribeTopicPartitionsResponseData response = new DescribeTopicPartitionsResponseData()
+                .setNextCursor(fillPage(permissions, image, request, names, results));
+        KeyedEntries.addNamedEntries(
+                response.topics(),
+                results,
+                DescribeTopicPartitionsResponseTopic::name,
+                DescribeTopicPartitionsResponseTopic::setName);
+        return response;
+    }
+
+    /** Adds the topics of one page to {@code results}, and returns the cursor of the next page, if there is one. */
+    private static DescribeTopicPartitionsResponseData.@Nullable Cursor fillPage(
+            Permissions permissions,
+            MetadataImage image,
+            DescribeTopicPartitionsRequestData request,
+            NavigableSet<String> names,
+            List<DescribeTopicPartitionsResponseTopic> results) {
+        DescribeTopicPartitionsRequestData.Cursor cursor = request.cursor();
         int remainingCount = Math.clamp(request.responsePartitionLimit(), 1, MAX_PAGE_PARTITIONS);
         for (String name : cursor == null ? names : names.tailSet(cursor.topicName())) {
             int startIndex = cursor != null && name.equals(cursor.topicName()) ? cursor.partitionIndex() : 0;
             if (remainingCount == 0) {
-                return response.setNextCursor(createCursor(name, startIndex));
+                return createCursor(name, startIndex);
             }
             DescribeTopicPartitionsResponseTopic result = new DescribeTopicPartitionsResponseTopic().setName(name);
-            response.topics().add(result);
+            results.add(result);
             if (!permissions.allowsTopic(name, AclOperation.DESCRIBE)) {
                 result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 continue;
@@ -76,14 +97,14 @@ public final class DescribeTopicPartitionsHandler implements ApiHandler<Describe
                     .setTopicAuthorizedOperations(AuthorizedOperations.describeTopic(permissions, name));
             for (int index = startIndex; index < topic.partitions().size(); index++, remainingCount--) {
                 if (remainingCount == 0) {
-                    return response.setNextCursor(createCursor(name, index));
+                    return createCursor(name, index);
                 }
                 result.partitions()
                         .add(describePartition(
                                 image, index, topic.partitions().get(index).state()));
             }
         }
-        return response;
+        return null;
     }
 
     private static DescribeTopicPartitionsResponsePartition describePartition(

@@ -37,7 +37,7 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
         FindCoordinatorRequestData data = request.data();
         boolean batched = request.version() >= FindCoordinatorRequest.MIN_BATCHED_VERSION;
         List<FindCoordinatorResponseData.Coordinator> results = new ArrayList<>();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(context.loop());
         for (String key : batched ? data.coordinatorKeys() : List.of(data.key())) {
             FindCoordinatorResponseData.Coordinator result = new FindCoordinatorResponseData.Coordinator().setKey(key);
             results.add(result);

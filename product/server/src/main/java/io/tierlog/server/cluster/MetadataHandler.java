@@ -1,17 +1,19 @@
 package io.tierlog.server.cluster;
 
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicNames;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardServices;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
@@ -67,41 +69,47 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
             }
         }
 
+        KeyedEntries.addNamedEntries(
+                response.topics(),
+                describeTopics(permissions, image, request),
+                MetadataResponseTopic::name,
+                MetadataResponseTopic::setName);
+        return response;
+    }
+
+    private List<MetadataResponseTopic> describeTopics(
+            Permissions permissions, MetadataImage image, MetadataRequest request) {
+        List<MetadataResponseTopic> results = new ArrayList<>();
         if (request.isAllTopics()) {
             for (Topic topic : image.topics().values()) {
                 if (permissions.allowsTopic(topic.name(), AclOperation.DESCRIBE)) {
-                    response.topics().add(describeTopic(permissions, image, topic, request));
+                    results.add(describeTopic(permissions, image, topic, request));
                 }
             }
-            return response;
+            return results;
         }
         // A repeated topic is answered once, so a small request cannot cause a huge response.
         Set<Object> answeredKeys = new HashSet<>();
         for (MetadataRequestTopic requestTopic : request.data().topics()) {
             if (answeredKeys.add(isNamedById(requestTopic) ? requestTopic.topicId() : requestTopic.name())) {
-                if (answeredKeys.size() > MetadataLimits.MAX_PARTITION_COUNT) {
-                    throw new RequestException(
-                            Errors.INVALID_REQUEST, "The request names more topics than a cluster can have");
-                }
+
                 Topic topic = findTopic(image, requestTopic);
                 // The answer to a name that the client may not describe does not show whether the topic exists.
                 boolean denied = (topic != null || !isNamedById(requestTopic))
                         && !permissions.allowsTopic(
                                 topic == null ? requestTopic.name() : topic.name(), AclOperation.DESCRIBE);
                 if (denied) {
-                    response.topics()
-                            .add(describeUnknownTopic(requestTopic)
-                                    .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
+                    results.add(
+                            describeUnknownTopic(requestTopic).setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
                 } else {
-                    response.topics()
-                            .add(
-                                    topic == null
-                                            ? describeUnknownTopic(requestTopic)
-                                            : describeTopic(permissions, image, topic, request));
+                    results.add(
+                            topic == null
+                                    ? describeUnknownTopic(requestTopic)
+                                    : describeTopic(permissions, image, topic, request));
                 }
             }
         }
-        return response;
+        return results;
     }
 
     private MetadataResponseTopic describeTopic(

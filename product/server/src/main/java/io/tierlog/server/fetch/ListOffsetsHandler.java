@@ -51,7 +51,7 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
             Permissions permissions, MetadataImage image, ListOffsetsRequest request) {
         short version = request.version();
         ListOffsetsResponseData response = new ListOffsetsResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (ListOffsetsTopic topic : request.topics()) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(topicResponse);

@@ -37,7 +37,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForL
     private CompletableFuture<OffsetForLeaderEpochResponseData> findEpochEnds(
             Permissions permissions, MetadataImage image, Collection<OffsetForLeaderTopic> topics) {
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (OffsetForLeaderTopic topic : topics) {
             OffsetForLeaderTopicResult topicResult = new OffsetForLeaderTopicResult().setTopic(topic.topic());
             response.topics().add(topicResult);

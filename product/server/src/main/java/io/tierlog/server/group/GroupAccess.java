@@ -28,9 +28,11 @@ public final class GroupAccess {
         boolean describesAll = permissions.allowsCluster(AclOperation.DESCRIBE);
         return coordinator
                 .listGroups()
-                .thenApply(groups -> groups.stream()
-                        .filter(group ->
-                                describesAll || permissions.allowsGroup(group.groupId(), AclOperation.DESCRIBE))
-                        .toList());
+                .thenApplyAsync(
+                        groups -> groups.stream()
+                                .filter(group ->
+                                        describesAll || permissions.allowsGroup(group.groupId(), AclOperation.DESCRIBE))
+                                .toList(),
+                        context.loop());
     }
 }

@@ -1,5 +1,6 @@
 package io.tierlog.server.group;
 
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.cluster.AuthorizedOperations;
@@ -47,6 +48,7 @@ public final class GroupAdminHandlers {
             RequestContext context, DescribeGroupsRequest request) {
         boolean includesOperations = request.data().includeAuthorizedOperations();
         return GroupRequests.runForEach(
+                        context,
                         request.data().groups().stream().distinct().toList(),
                         groupId -> access.accessGroup(context, groupId, AclOperation.DESCRIBE)
                                 .describeGroup(groupId)
@@ -68,12 +70,15 @@ public final class GroupAdminHandlers {
             RequestContext context, ConsumerGroupDescribeRequest request) {
         boolean includesOperations = request.data().includeAuthorizedOperations();
         return GroupRequests.runForEach(
+                        context,
                         request.data().groupIds().stream().distinct().toList(),
                         groupId -> access.accessGroup(context, groupId, AclOperation.DESCRIBE)
                                 .describeConsumerGroup(groupId)
-                                .thenApply(group -> requireTopics(context.getPermissions(), group)
-                                        .setAuthorizedOperations(
-                                                encodeOperations(context, groupId, includesOperations))),
+                                .thenApplyAsync(
+                                        group -> requireTopics(context.getPermissions(), group)
+                                                .setAuthorizedOperations(
+                                                        encodeOperations(context, groupId, includesOperations)),
+                                        context.loop()),
                         (groupId, code, message) -> new ConsumerGroupDescribeResponseData.DescribedGroup()
                                 .setGroupId(groupId)
                                 .setErrorCode(code)
@@ -84,6 +89,7 @@ public final class GroupAdminHandlers {
     public CompletableFuture<DeleteGroupsResponseData> deleteGroups(
             RequestContext context, DeleteGroupsRequest request) {
         return GroupRequests.runForEach(
+                        context,
                         request.data().groupsNames().stream().distinct().toList(),
                         groupId -> access.accessGroup(context, groupId, AclOperation.DELETE)
                                 .deleteGroup(groupId)
@@ -92,8 +98,15 @@ public final class GroupAdminHandlers {
                                 .setGroupId(groupId)
                                 .setErrorCode(code)
                                 .setErrorMessage(message))
-                .thenApply(results -> new DeleteGroupsResponseData()
-                        .setResults(new DeleteGroupsResponseData.DeletableGroupResultCollection(results)));
+                .thenApply(results -> {
+                    DeleteGroupsResponseData response = new DeleteGroupsResponseData();
+                    KeyedEntries.addNamedEntries(
+                            response.results(),
+                            results,
+                            DeleteGroupsResponseData.DeletableGroupResult::groupId,
+                            DeleteGroupsResponseData.DeletableGroupResult::setGroupId);
+                    return response;
+                });
     }
 
     private static Predicate<String> createFilter(List<String> acceptedValues) {

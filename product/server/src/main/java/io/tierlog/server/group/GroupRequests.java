@@ -1,5 +1,6 @@
 package io.tierlog.server.group;
 
+import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,18 @@ final class GroupRequests {
         R encodeRefusal(E entry, short errorCode, String message);
     }
 
+    /** Small, because the result for one group can have thousands of members or offsets. */
+    private static final int BATCH_SIZE = 16;
+
     private GroupRequests() {}
 
     /** Returns the results in the order of {@code entries}. */
     static <E, R> CompletableFuture<List<R>> runForEach(
-            List<E> entries, Function<E, CompletableFuture<R>> operation, RefusalEncoder<E, R> refusalEncoder) {
-        ResponseCollector collector = new ResponseCollector();
+            RequestContext context,
+            List<E> entries,
+            Function<E, CompletableFuture<R>> operation,
+            RefusalEncoder<E, R> refusalEncoder) {
+        ResponseCollector collector = new ResponseCollector(context.loop(), BATCH_SIZE);
         List<CompletableFuture<R>> results = new ArrayList<>();
         for (E entry : entries) {
             CompletableFuture<R> result = new CompletableFuture<>();

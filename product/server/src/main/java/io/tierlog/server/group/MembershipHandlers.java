@@ -48,6 +48,7 @@ public final class MembershipHandlers {
             RequestContext context, ConsumerGroupHeartbeatRequest request) {
         // The request's own error response omits the message, which the consumer shows to its user.
         return GroupRequests.runForEach(
+                        context,
                         List.of(request.data()),
                         data -> {
                             GroupCoordinator coordinator = accessGroup(context, data.groupId());

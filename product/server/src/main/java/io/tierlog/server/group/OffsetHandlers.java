@@ -1,5 +1,7 @@
 package io.tierlog.server.group;
 
+import io.tierlog.common.KeyedEntries;
+import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.coordinator.state.OffsetRequests;
 import io.tierlog.metadata.MetadataImage;
@@ -10,12 +12,14 @@ import io.tierlog.server.api.ShardServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
@@ -25,6 +29,9 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 
 /** Answers OffsetCommit, OffsetFetch and OffsetDelete. */
 public final class OffsetHandlers {
+    /** Further groups of a request are refused, because a few bytes can ask for all offsets of a group. */
+    private static final int MAX_FETCHED_OFFSET_COUNT = 500_000;
+
     private final ShardServices services;
     private final GroupAccess access;
 
@@ -70,11 +77,27 @@ public final class OffsetHandlers {
 
     public CompletableFuture<OffsetFetchResponseData> fetchOffsets(RequestContext context, OffsetFetchRequest request) {
         MetadataImage image = services.getImage();
+        AtomicInteger offsetCount = new AtomicInteger();
         return GroupRequests.runForEach(
+                        context,
                         request.groups(),
-                        group -> access.accessGroup(context, group.groupId(), AclOperation.DESCRIBE)
-                                .fetchOffsets(group)
-                                .thenApply(result -> hideOffsets(context, image, result, group.topics() == null)),
+                        group -> {
+                            if (offsetCount.get() > MAX_FETCHED_OFFSET_COUNT) {
+                                throw new RequestException(
+                                        Errors.INVALID_REQUEST,
+                                        "The response has more than %d offsets".formatted(MAX_FETCHED_OFFSET_COUNT));
+                            }
+                            return access.accessGroup(context, group.groupId(), AclOperation.DESCRIBE)
+                                    .fetchOffsets(group)
+                                    .thenApplyAsync(
+                                            result -> {
+                                                result.topics()
+                                                        .forEach(topic -> offsetCount.addAndGet(topic.partitions()
+                                                                .size()));
+                                                return hideOffsets(context, image, result, group.topics() == null);
+                                            },
+                                            context.loop());
+                        },
                         (group, code, _) ->
                                 OffsetFetchResponse.groupError(group, Errors.forCode(code), request.version()))
                 .thenApply(results -> new OffsetFetchResponse.Builder(results)
@@ -94,18 +117,26 @@ public final class OffsetHandlers {
                 allowedRequest.topics().add(topic.duplicate());
             } else {
                 var result = new OffsetDeleteResponseData.OffsetDeleteResponseTopic().setName(topic.name());
-                topic.partitions()
-                        .forEach(partition -> result.partitions()
-                                .add(new OffsetDeleteResponseData.OffsetDeleteResponsePartition()
+                KeyedEntries.addIndexedEntries(
+                        result.partitions(),
+                        topic.partitions().stream()
+                                .map(partition -> new OffsetDeleteResponsePartition()
                                         .setPartitionIndex(partition.partitionIndex())
-                                        .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code())));
+                                        .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()))
+                                .toList(),
+                        OffsetDeleteResponsePartition::partitionIndex,
+                        OffsetDeleteResponsePartition::setPartitionIndex);
                 refusedTopics.add(result);
             }
         }
-        return coordinator.deleteOffsets(allowedRequest).thenApply(response -> {
-            response.topics().addAll(refusedTopics);
-            return response;
-        });
+        return coordinator
+                .deleteOffsets(allowedRequest)
+                .thenApplyAsync(
+                        response -> {
+                            response.topics().addAll(refusedTopics);
+                            return response;
+                        },
+                        context.loop());
     }
 
     /** Replaces the offsets of the topics that the client may not describe by an error, or omits them if it did not name them. */

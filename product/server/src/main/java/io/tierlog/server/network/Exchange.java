@@ -45,6 +45,12 @@ public abstract class Exchange {
         connection.scheduleFlush();
     }
 
+    /** Closes the connection, because its request is malformed or exceeds a limit. */
+    protected final void closeConnection(RuntimeException cause) {
+        connection.reportInvalidRequest(cause);
+        connection.close();
+    }
+
     protected final void markComplete() {
         complete = true;
         connection.scheduleFlush();

@@ -139,7 +139,7 @@ public final class OperatorHandler {
     private CompletableFuture<FlushResult> flushPartitions(MetadataImage image, OperatorRequest.Flush request) {
         List<PartitionId> flushedPartitions = Collections.synchronizedList(new ArrayList<>());
         List<FlushResult.Failure> failures = Collections.synchronizedList(new ArrayList<>());
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (Topic topic : request.topic() == null
                 ? image.topics().values()
                 : List.of(ImageQueries.requireTopic(image, request.topic()))) {

@@ -10,7 +10,9 @@ import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardServices;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -29,10 +31,14 @@ import org.apache.kafka.common.requests.DescribeAclsRequest;
 import org.apache.kafka.common.requests.DescribeAclsResponse;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 
-/** Answers DescribeAcls, CreateAcls and DeleteAcls. Filters scan all bindings, so they run on the worker. */
+/** Answers DescribeAcls, CreateAcls and DeleteAcls. Filters can scan all bindings, so they do not run on a shard. */
 public final class AclHandlers {
+    /** For all filters of one DeleteAcls request: ten scans of the largest number of bindings. */
+    private static final int MAX_EXAMINED_BINDING_COUNT = 10 * MetadataLimits.MAX_ACCESS_CONTROL_ENTRIES;
+
     private final ShardServices services;
 
     public AclHandlers(ShardServices services) {
@@ -43,7 +49,7 @@ public final class AclHandlers {
             RequestContext context, DescribeAclsRequest request) {
         requireAuthentication();
         return services.refreshImage()
-                .thenCompose(image -> findBindings(image, request.filter()))
+                .thenApply(image -> findBindings(image, request.filter()))
                 .thenApply(acls -> new DescribeAclsResponseData()
                         .setErrorMessage(null)
                         .setResources(DescribeAclsResponse.aclsResources(
@@ -53,7 +59,7 @@ public final class AclHandlers {
     public CompletableFuture<CreateAclsResponseData> createAcls(RequestContext context, CreateAclsRequest request) {
         requireAuthentication();
         CreateAclsResponseData response = new CreateAclsResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (CreateAclsRequestData.AclCreation creation : request.aclCreations()) {
             var result = new CreateAclsResponseData.AclCreationResult().setErrorMessage(null);
             response.results().add(result);
@@ -69,12 +75,26 @@ public final class AclHandlers {
         requireAuthentication();
         return services.confirmImage().thenCompose(image -> {
             DeleteAclsResponseData response = new DeleteAclsResponseData();
-            ResponseCollector collector = new ResponseCollector();
+            ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+            AtomicInteger remainingCount = new AtomicInteger(MAX_EXAMINED_BINDING_COUNT);
+            AtomicInteger matchCount = new AtomicInteger();
             for (AclBindingFilter filter : request.filters()) {
                 var result = new DeleteAclsResponseData.DeleteAclsFilterResult().setErrorMessage(null);
                 response.filterResults().add(result);
                 collector.addOperation(
-                        () -> findBindings(image, filter).thenCompose(this::removeBindings),
+                        () -> {
+                            if (remainingCount.get() < 0
+                                    || matchCount.get() > MetadataLimits.MAX_ACCESS_CONTROL_ENTRIES) {
+                                throw new RequestException(
+                                        Errors.POLICY_VIOLATION,
+                                        "The earlier filters of the request have examined or matched too many bindings; send this one again");
+                            }
+                            remainingCount.addAndGet(
+                                    -selectCandidates(image, filter).size());
+                            List<AclEntry> acls = findBindings(image, filter);
+                            matchCount.addAndGet(acls.size());
+                            return removeBindings(acls);
+                        },
                         acls -> acls.forEach(acl -> result.matchingAcls()
                                 .add(DeleteAclsResponse.matchingAcl(convertToBinding(acl), ApiError.NONE))),
                         (code, message) -> result.setErrorCode(code).setErrorMessage(message));
@@ -94,12 +114,18 @@ public final class AclHandlers {
         return removal.thenApply(_ -> acls);
     }
 
-    private CompletableFuture<List<AclEntry>> findBindings(MetadataImage image, AclBindingFilter filter) {
-        return services.getBroker()
-                .worker()
-                .submit(() -> image.accessControl().acls().stream()
-                        .filter(acl -> filter.matches(convertToBinding(acl)))
-                        .toList());
+    private static List<AclEntry> findBindings(MetadataImage image, AclBindingFilter filter) {
+        return selectCandidates(image, filter).stream()
+                .filter(acl -> filter.matches(convertToBinding(acl)))
+                .toList();
+    }
+
+    /** Returns the bindings of the one resource pattern that {@code filter} names, or all if it can match several. */
+    private static Set<AclEntry> selectCandidates(MetadataImage image, AclBindingFilter filter) {
+        ResourcePatternFilter pattern = filter.patternFilter();
+        return pattern.matchesAtMostOne() && pattern.patternType().isSpecific()
+                ? image.accessControl().findBindings(pattern.resourceType(), pattern.patternType(), pattern.name())
+                : image.accessControl().acls();
     }
 
     private AccessPolicy requireAuthentication() {

@@ -66,7 +66,7 @@ public final class CredentialHandlers {
                     .add(() -> convertUpsertion(upsertion));
         }
         AlterUserScramCredentialsResponseData response = new AlterUserScramCredentialsResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         changesByUser.forEach((userName, changes) -> {
             var result = new AlterUserScramCredentialsResponseData.AlterUserScramCredentialsResult()
                     .setUser(userName)

@@ -39,7 +39,7 @@ public final class QuotaHandlers {
             RequestContext context, DescribeClientQuotasRequest request) {
         DescribeClientQuotasRequestData filter = request.data();
         Duplicates<String> duplicates =
-                new Duplicates<>(filter.components().stream().map(component -> component.entityType()));
+                new Duplicates<String>(filter.components().stream().map(component -> component.entityType()));
         filter.components().forEach(component -> duplicates.requireUnique(component.entityType()));
         return services.refreshImage().thenApply(image -> {
             DescribeClientQuotasResponseData response =
@@ -59,7 +59,7 @@ public final class QuotaHandlers {
     public CompletableFuture<AlterClientQuotasResponseData> alterQuotas(
             RequestContext context, AlterClientQuotasRequest request) {
         AlterClientQuotasResponseData response = new AlterClientQuotasResponseData();
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
         for (AlterClientQuotasRequestData.EntryData entry : request.data().entries()) {
             var result = new AlterClientQuotasResponseData.EntryData().setErrorMessage(null);
             entry.entity()

@@ -1,0 +1,155 @@
+package io.tierlog.systemtests.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.SocketException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Requests at and past their limits. {@code scripts/benchmark requests} measures the time that they take. */
+class LargeRequestTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster().setControllerCount(1).setBrokerCount(1);
+
+    private static final int MAX_ARRAY_LENGTH = 32_768;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        CLUSTER.start();
+    }
+
+    @Test
+    void answersEveryUnknownTopicIdOfLargestRequest() throws IOException {
+        List<Uuid> topicIds = createTopicIds(MAX_ARRAY_LENGTH);
+        try (RawConnection connection = openConnection()) {
+            DeleteTopicsResponseData response = connection.call(createDeletion(topicIds), 6);
+            assertThat(response.responses().stream()
+                            .map(result -> result.topicId())
+                            .toList())
+                    .isEqualTo(topicIds);
+            assertThat(response.responses())
+                    .allMatch(result -> result.name() == null && result.errorCode() == Errors.UNKNOWN_TOPIC_ID.code());
+
+            MetadataResponseData metadata = connection.call(
+                    new MetadataRequestData()
+                            .setTopics(topicIds.stream()
+                                    .map(id -> new MetadataRequestData.MetadataRequestTopic()
+                                            .setName(null)
+                                            .setTopicId(id))
+                                    .toList()),
+                    12);
+            assertThat(metadata.topics().stream().map(topic -> topic.topicId()).toList())
+                    .isEqualTo(topicIds);
+        }
+    }
+
+    @Test
+    void closesOnlyConnectionOfRequestPastLimit() throws IOException {
+        try (RawConnection connection = openConnection();
+                RawConnection other = openConnection()) {
+            assertThatThrownBy(() -> connection.call(createDeletion(createTopicIds(MAX_ARRAY_LENGTH + 1)), 6))
+                    .isInstanceOfAny(EOFException.class, SocketException.class);
+            assertThat(other.<MetadataResponseData>call(new MetadataRequestData(), 12)
+                            .brokers())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void createsAndDescribesThousandsOfTopicsInOneRequest() throws IOException {
+        try (RawConnection connection = openConnection()) {
+            CreateTopicsResponseData created = connection.call(createCreation("many", 3000, 100_000), 7);
+            assertThat(created.topics()).hasSize(3000).allMatch(topic -> topic.errorCode() == 0);
+
+            DescribeConfigsResponseData described = connection.call(
+                    new DescribeConfigsRequestData()
+                            .setResources(created.topics().stream()
+                                    .map(topic -> new DescribeConfigsRequestData.DescribeConfigsResource()
+                                            .setResourceType((byte) 2)
+                                            .setResourceName(topic.name()))
+                                    .toList()),
+                    4);
+            assertThat(described.results())
+                    .hasSize(3000)
+                    .allMatch(result -> result.configs().size() > 10);
+        }
+    }
+
+    /** The long timeout outlasts the 5 s for which a single call waits for the controller. */
+    @Test
+    void waitsForControllerUntilTimeoutOfRequest() throws Exception {
+        NodeName[] controllers = CLUSTER.listNodes(NodeName.Kind.CONTROLLER);
+        try (RawConnection waiting = openConnection();
+                RawConnection expiring = openConnection()) {
+            CLUSTER.pauseNodes(controllers);
+            try {
+                waiting.sendRequest(createCreation("awaited", 1, 100_000), 7);
+                for (int timeoutMs : List.of(200, 6000)) {
+                    assertThat(expiring.<CreateTopicsResponseData>call(createCreation("expired", 1, timeoutMs), 7)
+                                    .topics())
+                            .singleElement()
+                            .satisfies(topic -> {
+                                assertThat(topic.errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+                                assertThat(topic.errorMessage()).contains("timeoutMs=" + timeoutMs);
+                            });
+                }
+            } finally {
+                CLUSTER.resumeNodes(controllers);
+            }
+            assertThat(waiting.<CreateTopicsResponseData>receiveResponse().topics())
+                    .singleElement()
+                    .matches(topic -> topic.errorCode() == 0);
+            assertThat(CLUSTER.getClients().getAdmin().listTopics().names().get())
+                    .contains("awaited-0")
+                    .doesNotContain("expired-0");
+        }
+    }
+
+    private static RawConnection openConnection() throws IOException {
+        return new RawConnection(CLUSTER.getLayout().getAddress(NodeName.nameBroker(1)));
+    }
+
+    private static List<Uuid> createTopicIds(int count) {
+        return IntStream.range(0, count).mapToObj(index -> new Uuid(7, index)).toList();
+    }
+
+    private static DeleteTopicsRequestData createDeletion(List<Uuid> topicIds) {
+        return new DeleteTopicsRequestData()
+                .setTimeoutMs(100_000)
+                .setTopics(topicIds.stream()
+                        .map(id -> new DeleteTopicsRequestData.DeleteTopicState()
+                                .setName(null)
+                                .setTopicId(id))
+                        .toList());
+    }
+
+    private static CreateTopicsRequestData createCreation(String prefix, int topicCount, int timeoutMs) {
+        CreateTopicsRequestData request = new CreateTopicsRequestData().setTimeoutMs(timeoutMs);
+        for (int index = 0; index < topicCount; index++) {
+            request.topics()
+                    .add(new CreateTopicsRequestData.CreatableTopic()
+                            .setName(prefix + "-" + index)
+                            .setNumPartitions(1)
+                            .setReplicationFactor((short) 1));
+        }
+        return request;
+    }
+}
