@@ -11,7 +11,7 @@ public final class ObjectStoreException extends IOException {
     public enum Reason {
         /** The key or the multipart upload does not exist. */
         NOT_FOUND,
-        /** The bucket does not exist at this endpoint, which says nothing about any object. */
+        /** The bucket does not exist at this endpoint, which does not prove that any object is absent. */
         BUCKET_NOT_FOUND,
         /** The store reports that the object ends before the requested range does. */
         OBJECT_TOO_SHORT,

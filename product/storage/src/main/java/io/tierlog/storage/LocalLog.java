@@ -96,7 +96,7 @@ public interface LocalLog {
      * Discards the whole log and restarts it at {@code position}, which also becomes the high watermark. The future
      * completes when that is durable.
      *
-     * @param producerSnapshot from {@link #readProducerSnapshot}, or empty for no producers
+     * @param producerSnapshot from {@link #readProducerSnapshot}, or empty if the state of all producers is lost
      */
     CompletableFuture<Void> reset(LogPosition position, byte[] producerSnapshot);
 

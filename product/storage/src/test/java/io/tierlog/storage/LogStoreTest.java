@@ -162,6 +162,16 @@ class LogStoreTest {
     }
 
     @Test
+    void acceptsTheRetryOfAnyProducerAfterAResetWithoutASnapshot() throws IOException {
+        fixture.simulation.await(fixture.log.reset(new LogPosition(1, 500), new byte[0]));
+        fixture.restartNode();
+        ByteBuf batch = TestBatches.createProducerBatch(7, 0, 63, 1);
+
+        assertThatThrownBy(() -> fixture.log.checkSequence(batch)).hasMessageContaining("expired");
+        assertThat(fixture.log.checkSequence(batch)).isNull();
+    }
+
+    @Test
     void neverLowersTheLogAppendTimeEvenAfterARestartWithoutSegments() throws IOException {
         assertThat(appendWithLogAppendTime(5000)).isEqualTo(5000);
         assertThat(appendWithLogAppendTime(4000)).isEqualTo(5000);

@@ -8,6 +8,7 @@ import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.storage.producer.ProducerTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -214,8 +215,9 @@ final class ModelReplica implements LocalLog.Listener {
     private void resetLog() {
         boolean keepsProducers = random.nextBoolean();
         commitOffset(log.getEndOffset());
-        byte[] snapshot =
-                keepsProducers ? log.readProducerSnapshot(log.getEndOffset()).resultNow() : new byte[0];
+        byte[] snapshot = keepsProducers
+                ? log.readProducerSnapshot(log.getEndOffset()).resultNow()
+                : new ProducerTable().takeSnapshot(0, 0).encodeSnapshot(0);
         long offset = random.nextInt(50) + (keepsProducers ? log.getEndOffset() : 0);
         LogPosition position = new LogPosition(nextEpoch++, offset);
         trackCut(log.reset(position, snapshot), getModel().resetTo(position, keepsProducers), offset);

@@ -198,7 +198,12 @@ class StorageDamageTest {
         fixture.simulation.await(incomplete.appendBatches(copy.copy(0, copy.writerIndex() / 2)));
         assertThat(fixture.simulation.awaitFailure(incomplete.commitRepair())).isInstanceOf(CorruptDataException.class);
         SegmentRepair repair = fixture.log.startRepair(segment);
-        fixture.simulation.await(repair.appendBatches(copy.copy()));
+        int openFileCount = fixture.disk.getOpenFileCount();
+        fixture.simulation.await(repair.appendBatches(copy.copy(0, copy.writerIndex() / 2)));
+        assertThat(fixture.disk.getOpenFileCount())
+                .as("files that are open while the repair waits for a peer")
+                .isEqualTo(openFileCount);
+        fixture.simulation.await(repair.appendBatches(copy.copy(copy.writerIndex() / 2, copy.writerIndex() / 2)));
         fixture.simulation.await(repair.commitRepair());
         assertThat(fixture.openReader(segment).readBatches(0, 4, 10_000)).isEqualTo(copy);
         assertThat(fixture.findFiles("logs", "")).containsExactly(segment.getPath());

@@ -54,7 +54,7 @@ public record NodeConfig(
         CONTROLLER
     }
 
-    /** The {@code external.*} settings: a second client listener, whose clients are told addresses of the same kind. */
+    /** The {@code external.*} settings: a second client listener, whose Metadata responses contain addresses of the same kind. */
     public record External(Endpoint listenAddress, Endpoint advertisedAddress) {}
 
     /**

@@ -3,7 +3,7 @@ package io.tierlog.common.io;
 import io.netty.buffer.ByteBuf;
 
 /**
- * One end of a connection, used only on its event loop. A peer that is paused or cut off looks silent, so each protocol
+ * One end of a connection, used only on its event loop. A peer that is paused or cut off sends nothing, so each protocol
  * has its own timeout, and bounds the bytes that it has in flight.
  */
 public interface Connection {

@@ -271,10 +271,11 @@ public final class S3ObjectStore implements ObjectStore {
                 });
     }
 
-    /** Returns false if the precondition {@code ifNoneMatch} failed. A 409 is a failure: no writer has won yet. */
+    /** Returns false if the precondition {@code ifNoneMatch} failed. A 409 is a failure: no concurrent write has completed yet. */
     private CompletableFuture<Boolean> writeObject(String key, ByteBuffer body, @Nullable String ifNoneMatch) {
         return executor.submitCall("PutObject", key, config.computeTimeout(body.remaining()), (client, timeout) -> {
-            // After a 412, MinIO closes the connection without saying so, which would fail a later call.
+            // After a 412, MinIO closes the connection without a Connection: close header, which would fail a later
+            // call.
             var override = ifNoneMatch == null
                     ? timeout
                     : timeout.toBuilder().putHeader("Connection", "close").build();

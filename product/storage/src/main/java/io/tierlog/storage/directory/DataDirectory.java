@@ -55,7 +55,7 @@ public final class DataDirectory {
 
     /** Reads the metadata. Without readable metadata, the directory gets a new id and no logs. */
     public DirectoryMetadata loadMetadata() throws IOException {
-        // The previous process may have died between a rename and its sync.
+        // The previous process may have crashed between a rename and its sync.
         disk.syncDirectory(config.directory());
         DirectoryMetadata metadata;
         try {

@@ -213,7 +213,9 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         checkWritable();
         ProducerTable table;
         try {
-            table = ProducerCodec.decodeSnapshot(producerSnapshot);
+            table = producerSnapshot.length == 0 && position.endOffset() > 0
+                    ? ProducerTable.createWithLostState()
+                    : ProducerCodec.decodeSnapshot(producerSnapshot);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }

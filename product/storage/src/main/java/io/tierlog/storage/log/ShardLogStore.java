@@ -155,7 +155,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         return createCheckpoint();
     }
 
-    /** Returns the live state of the logs that the WAL knows. */
+    /** Returns the live state of the logs that have a {@code logId} in the WAL. */
     @Override
     public Checkpoint createCheckpoint() {
         SortedMap<Integer, LogState> states = new TreeMap<>();
@@ -259,7 +259,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
 
     @Override
     public void onWriteCompleted() {
-        // Every position is updated before any listener runs, since a listener may look at other logs.
+        // Every position is updated before any listener runs, since a listener may read other logs.
         sealedGroup.logs().forEach(SyncGroupMember::confirmSealedPosition);
         sealedGroup.logs().forEach(SyncGroupMember::notifySynced);
         sealedGroup.logs().clear();
@@ -268,7 +268,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         handleFreedSpace();
     }
 
-    /** Adds a log that the checkpoint or the WAL names. */
+    /** Adds a log from the checkpoint or the WAL. */
     DiskLocalLog restoreLog(int logId, LogState state) {
         DiskLocalLog log = createLog(logId, state);
         logs.put(state.getPartitionId(), log);

@@ -49,7 +49,7 @@ public final class ShardRecovery implements WalReader.Handler {
             throws IOException {
         Disk disk = environment.disk();
         if (disk.exists(paths.walDirectory())) {
-            // The previous process may have died between a rename and its sync.
+            // The previous process may have crashed between a rename and its sync.
             disk.syncDirectory(paths.walDirectory());
         }
         WalFiles files = new WalFiles(disk, paths.walDirectory(), config.wal().fileBytes());

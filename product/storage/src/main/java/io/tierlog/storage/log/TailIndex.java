@@ -1,7 +1,7 @@
 package io.tierlog.storage.log;
 
 /**
- * The WAL positions and base offsets of one log's recent batches. The ring overwrites old batches without notice, so
+ * The WAL positions and base offsets of one log's recent batches. The ring overwrites old batches without updating this index, so
  * their entries are dropped only when the array is full or by {@link #compactEntries}. The newest entries may be
  * unflushed: not yet submitted for a write to their segment file.
  */

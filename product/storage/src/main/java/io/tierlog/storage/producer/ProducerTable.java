@@ -40,6 +40,11 @@ public final class ProducerTable {
         this(new SnapshotHeader(RecordBatches.NO_PRODUCER_ID, RecordBatches.NO_TIMESTAMP, List.of()), 0);
     }
 
+    /** Returns an empty table for a log whose earlier batches are unknown, so that any producer may continue its sequence. */
+    public static ProducerTable createWithLostState() {
+        return new ProducerTable(new SnapshotHeader(Long.MAX_VALUE, RecordBatches.NO_TIMESTAMP, List.of()), 0);
+    }
+
     ProducerTable(SnapshotHeader header, int capacity) {
         highestExpiredId = header.highestExpiredId();
         lastLogAppendTimeMs = header.lastLogAppendTimeMs();

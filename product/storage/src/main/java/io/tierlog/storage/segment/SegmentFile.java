@@ -18,7 +18,7 @@ public final class SegmentFile {
     private final long expectedBytes;
     private final AtomicInteger generation = new AtomicInteger();
 
-    /** Where the last read ended, which spares a sequential reader the index. */
+    /** Where the last read ended, so that a sequential read needs no index. */
     volatile @Nullable Cursor lastCursor;
 
     /** Whether this process has opened the file for writing. This and the next fields are owned by the writing thread. */

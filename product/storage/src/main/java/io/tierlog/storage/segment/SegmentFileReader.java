@@ -177,7 +177,7 @@ public final class SegmentFileReader implements SegmentReader {
         return match;
     }
 
-    /** The index knows the maximum before its last entry in the range; only a range that excludes it needs a full scan. */
+    /** The index holds the maximum before its last entry in the range; only a range that excludes it needs a full scan. */
     private @Nullable TimestampMatch searchMaxTimestamp(DiskFile openFile, OffsetRange range) throws IOException {
         if (range.startOffset() >= range.endOffset()) {
             return null;

@@ -7,15 +7,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** A temporary file that receives another replica's copy of a segment. Blocking; used by one thread at a time. */
+/** A temporary file that receives another replica's copy of a segment. It is open only during a call, because any number of partitions may be under repair. Blocking; used by one thread at a time. */
 public final class SegmentReplacement {
     private final SegmentIo io;
     private final Path path;
     private final SegmentSummary expected;
     private final SegmentSummary received;
-    private @Nullable DirectAppender appender;
 
     public SegmentReplacement(SegmentIo io, Path path, SegmentSummary expected) {
         this.io = io;
@@ -34,7 +32,9 @@ public final class SegmentReplacement {
         if (received.getSizeBytes() + batches.readableBytes() > expected.getSizeBytes()) {
             throw new CorruptDataException("The batches for path=%s exceed the segment %s".formatted(path, expected));
         }
-        writeBytes(batches.nioBuffer());
+        try (DirectAppender appender = openAppender()) {
+            writeBytes(appender, batches.nioBuffer());
+        }
         received.addBatches(batches, io.indexIntervalBytes());
     }
 
@@ -45,32 +45,30 @@ public final class SegmentReplacement {
                     "The batches for path=%s are %s, expected %s".formatted(path, received, expected));
         }
         byte[] footer = received.encodeFooter();
-        try (DirectAppender finished = writeBytes(ByteBuffer.wrap(footer))) {
-            finished.truncateFile(received.getSizeBytes() + footer.length);
-            finished.syncFile();
+        try (DirectAppender appender = openAppender()) {
+            writeBytes(appender, ByteBuffer.wrap(footer));
+            appender.truncateFile(received.getSizeBytes() + footer.length);
+            appender.syncFile();
         }
-        appender = null;
     }
 
     public void discardFile() throws IOException {
-        if (appender != null) {
-            appender.close();
-            appender = null;
-        }
         io.disk().delete(path);
     }
 
-    private DirectAppender writeBytes(ByteBuffer source) throws IOException {
-        if (appender == null) {
+    private DirectAppender openAppender() throws IOException {
+        if (received.getSizeBytes() == 0) {
             io.disk().createDirectoriesDurably(Objects.requireNonNull(path.getParent()));
-            appender = new DirectAppender(io.disk(), path);
         }
+        return new DirectAppender(io.disk(), path);
+    }
+
+    private void writeBytes(DirectAppender appender, ByteBuffer source) throws IOException {
         ByteBuffer staging = io.buffers().acquireBuffer();
         try {
             appender.appendBytes(received.getSizeBytes(), ByteRanges.wrapBuffer(source), staging, false);
         } finally {
             io.buffers().releaseBuffer(staging);
         }
-        return appender;
     }
 }

@@ -107,7 +107,7 @@ public final class WalFiles implements Closeable {
         }
     }
 
-    /** Called before any part of a frame is written, since replay reads all that a torn frame's header announces. */
+    /** Called before any part of a frame is written, since replay reads the whole length in a torn frame's header. */
     void reserveFrame(long startPosition, long length) throws IOException {
         if ((startPosition + length) / fileBytes > reservedNumber) {
             reserveFiles(startPosition, startPosition + length);

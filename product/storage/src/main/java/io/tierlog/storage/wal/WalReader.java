@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class WalReader {
     /** Receives the records of intact frames in order. A {@link CorruptDataException} ends the replay as damage. */
     public interface Handler {
-        /** Announces that the ring's bytes below {@code position} will be overwritten. */
+        /** Called before the ring's bytes below {@code position} are overwritten. */
         void releaseBelow(long position);
 
         void replayBatch(int logId, long highWatermark, long position) throws IOException;
@@ -185,7 +185,7 @@ public final class WalReader {
     private int readFile(ByteBuffer destination) throws IOException {
         try (DiskFile file = files.openForReading(loadedPosition)) {
             if (loadedPosition >= syncedFileEnd) {
-                // The previous process may have died within a write; what is replayed counts as durable.
+                // The previous process may have crashed within a write; what is replayed counts as durable.
                 syncFile(file);
                 syncedFileEnd = files.getFileEnd(loadedPosition);
                 checkFileSize(file, loadedPosition);
