@@ -241,13 +241,15 @@ public final class InvariantChecker {
 
     private void checkReplicas(Observation observation, Partition partition) {
         // A leader that a reassignment has removed still commits until it learns of that.
+        // A restored chain ends below evicted segments only if it has met an object with a damaged footer.
         for (SimulatedBroker broker : cluster.getBrokers()) {
             int brokerId = broker.getBrokerId();
             LocalLog log = broker.findLog(observation.history.getPartitionId());
             if (log != null) {
                 observation.commits.observeLog(log, cluster.getSimulation().getNowNanos());
                 if (partition.state().replicas().contains(brokerId)
-                        && log.getStartOffset() > partition.remoteLog().endOffset()) {
+                        && log.getStartOffset() > partition.remoteLog().endOffset()
+                        && partition.remoteLog().detachedSegments().stream().allMatch(RemoteSegment::hasFooter)) {
                     observation.history.checkCondition(
                             false,
                             "Publish, then delete: brokerId=%d has startOffset=%d above remoteEndOffset=%d",
@@ -298,7 +300,9 @@ public final class InvariantChecker {
         long expectedOffset = previousLog.endOffset();
         for (RemoteSegment segment : remoteLog.segments()) {
             String key = ObjectKeys.formatSegmentKey(clusterId, history.getPartitionId(), segment);
-            if (!recordSegment(clusterId, history.getPartitionId(), segment)) {
+            // After a restore, a segment can be committed a second time.
+            if (!recordSegment(clusterId, history.getPartitionId(), segment)
+                    && segment.startOffset() < previousLog.endOffset()) {
                 continue;
             }
             // A segment that is committed below the log start offset leaves the chain in the same entry.
