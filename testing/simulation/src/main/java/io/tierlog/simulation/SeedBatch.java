@@ -1,7 +1,5 @@
 package io.tierlog.simulation;
 
-import io.tierlog.simulation.check.DocumentedLimitException;
-import io.tierlog.simulation.check.DocumentedLimitException.Limit;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,30 +7,26 @@ import java.util.stream.IntStream;
 
 /** Runs many seeds on all processors. */
 public final class SeedBatch {
-    /** The seeds that failed, and those that ended at a documented limit. */
-    public record Result(SortedMap<Long, AssertionError> failures, SortedMap<Long, Limit> limits) {}
-
     private SeedBatch() {}
 
-    /** Runs the seeds {@code [firstSeed, firstSeed + seedCount)} until {@code maxFailureCount} have failed. */
-    public static Result runSeeds(long firstSeed, long seedCount, int maxFailureCount, FaultSelection selection) {
-        Result result = new Result(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
+    /** Runs the seeds {@code [firstSeed, firstSeed + seedCount)} until {@code maxFailureCount} have failed, and returns the failures. */
+    public static SortedMap<Long, AssertionError> runSeeds(
+            long firstSeed, long seedCount, int maxFailureCount, FaultSelection selection) {
+        SortedMap<Long, AssertionError> failures = new ConcurrentSkipListMap<>();
         AtomicLong nextSeed = new AtomicLong(firstSeed);
         IntStream.range(0, Runtime.getRuntime().availableProcessors())
                 .parallel()
                 .forEach(worker -> {
                     for (long seed = nextSeed.getAndIncrement();
-                            seed < firstSeed + seedCount && result.failures().size() < maxFailureCount;
+                            seed < firstSeed + seedCount && failures.size() < maxFailureCount;
                             seed = nextSeed.getAndIncrement()) {
                         try {
                             new SeedRun(seed, selection).executeRun();
                         } catch (AssertionError e) {
-                            result.failures().put(seed, e);
-                        } catch (DocumentedLimitException e) {
-                            result.limits().put(seed, e.getLimit());
+                            failures.put(seed, e);
                         }
                     }
                 });
-        return result;
+        return failures;
     }
 }

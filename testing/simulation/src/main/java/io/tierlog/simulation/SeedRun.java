@@ -3,7 +3,6 @@ package io.tierlog.simulation;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
 import io.tierlog.simulatedio.Simulation;
-import io.tierlog.simulation.check.DocumentedLimitException;
 import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -59,11 +58,7 @@ public final class SeedRun {
         return simulation;
     }
 
-    /**
-     * Runs the seed; a violated invariant or a cluster that does not recover throws an {@link AssertionError}.
-     *
-     * @throws DocumentedLimitException if the faults have exceeded what the guarantees cover
-     */
+    /** Runs the seed; a violated invariant or a cluster that does not recover throws an {@link AssertionError}. */
     public void executeRun() {
         try {
             startCluster();
@@ -73,8 +68,6 @@ public final class SeedRun {
             if (incident == Incident.NONE && workload.getCommitters().isEmpty()) {
                 new FinalScenarios(cluster, checker, workload).runRandomScenario();
             }
-        } catch (DocumentedLimitException e) {
-            throw e;
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(
                     "seed=%d with incident=%s failed at timeMs=%d: %s%n%s"

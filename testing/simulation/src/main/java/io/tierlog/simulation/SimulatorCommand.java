@@ -2,7 +2,6 @@ package io.tierlog.simulation;
 
 import ch.qos.logback.classic.Level;
 import io.tierlog.simulatedio.Simulation;
-import io.tierlog.simulation.check.DocumentedLimitException;
 import io.tierlog.simulation.fault.FaultKind;
 import io.tierlog.simulation.fault.Incident;
 import java.util.List;
@@ -59,18 +58,12 @@ public final class SimulatorCommand implements Callable<Integer> {
             replaySeed();
             return 0;
         }
-        SeedBatch.Result result = SeedBatch.runSeeds(firstSeed, seedCount, maxFailureCount, getSelection());
-        SortedMap<Long, AssertionError> failures = result.failures();
+        SortedMap<Long, AssertionError> failures =
+                SeedBatch.runSeeds(firstSeed, seedCount, maxFailureCount, getSelection());
         failures.values().forEach(failure -> System.out.println(failure.getMessage()));
-        if (!result.limits().isEmpty()) {
-            System.out.printf(
-                    "%d seeds ended at a documented limit: %s%n",
-                    result.limits().size(), result.limits());
-        }
         System.out.println(
                 failures.isEmpty()
-                        ? "%d of %d seeds from %d on passed, and none failed."
-                                .formatted(seedCount - result.limits().size(), seedCount, firstSeed)
+                        ? "All %d seeds from %d on passed.".formatted(seedCount, firstSeed)
                         : "Failed seeds: " + failures.keySet());
         return failures.isEmpty() ? 0 : 1;
     }
@@ -85,11 +78,7 @@ public final class SimulatorCommand implements Callable<Integer> {
         SeedRun run = new SeedRun(firstSeed, getSelection());
         Simulation simulation = run.getSimulation();
         simulation.addEventHook(() -> MDC.put("timeMs", Long.toString(simulation.getNowNanos() / 1_000_000)));
-        try {
-            run.executeRun();
-            System.out.printf("Seed %d passed after %d events.%n", firstSeed, simulation.getEventCount());
-        } catch (DocumentedLimitException e) {
-            System.out.println(e.getMessage());
-        }
+        run.executeRun();
+        System.out.printf("Seed %d passed after %d events.%n", firstSeed, simulation.getEventCount());
     }
 }

@@ -55,7 +55,7 @@ class PlantedFaultTest {
     @Test
     void catchesAGapOverTheRecordsOfOneSurvivingDisk() {
         survivalCheck.destroyDisks(() -> eraseDisks(cluster.getBrokers().subList(0, 2)));
-        assertThatThrownBy(() -> survivalCheck.checkGap(partitionId, new OffsetRange(endOffset - 1, 1 << 24)))
+        assertThatThrownBy(() -> checkGap(endOffset - 1, 1 << 24))
                 .hasMessageContaining("the records below offset=%d have a copy", endOffset);
     }
 
@@ -63,23 +63,26 @@ class PlantedFaultTest {
     void catchesALossThatNoGapReports() {
         survivalCheck.destroyDisks(() -> eraseDisks(cluster.getBrokers()));
         assertThatThrownBy(survivalCheck::checkRecovery).hasMessageContaining("No gap reports the loss");
-        survivalCheck.checkGap(partitionId, new OffsetRange(0, 1 << 24));
+        checkGap(0, 1 << 24);
         survivalCheck.checkRecovery();
     }
 
     @Test
     void catchesAGapThatLeavesLostOffsetsForReuse() {
         survivalCheck.destroyDisks(() -> eraseDisks(cluster.getBrokers()));
-        assertThatThrownBy(() -> survivalCheck.checkGap(partitionId, new OffsetRange(0, endOffset - 1)))
-                .hasMessageContaining("committedOffset=" + endOffset);
+        assertThatThrownBy(() -> checkGap(0, endOffset - 1)).hasMessageContaining("committedOffset=" + endOffset);
     }
 
     @Test
     void catchesTheDeletionOfACopyThatAConfirmedGapSkips() {
         survivalCheck.acceptUnreachableCopies(partitionId);
-        survivalCheck.checkGap(partitionId, new OffsetRange(0, 1 << 24));
+        checkGap(0, 1 << 24);
         eraseDisks(cluster.getBrokers());
         assertThatThrownBy(survivalCheck::checkRecovery).hasMessageContaining("no disk has offset=0");
+    }
+
+    private void checkGap(long startOffset, long gapEndOffset) {
+        survivalCheck.checkGaps(partitionId, List.of(new OffsetRange(startOffset, gapEndOffset)), Long.MAX_VALUE);
     }
 
     private static void eraseDisks(List<SimulatedBroker> brokers) {

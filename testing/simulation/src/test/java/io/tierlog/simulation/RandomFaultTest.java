@@ -11,9 +11,7 @@ class RandomFaultTest {
 
     @Test
     void keepsTheInvariantsUnderRandomFaults() {
-        SeedBatch.Result result = SeedBatch.runSeeds(0, SEED_COUNT, 3, FaultSelection.DEFAULT);
-        assertThat(result.failures()).isEmpty();
-        assertThat(result.limits()).hasSizeLessThanOrEqualTo(1 + SEED_COUNT / 100);
+        assertThat(SeedBatch.runSeeds(0, SEED_COUNT, 3, FaultSelection.DEFAULT)).isEmpty();
     }
 
     @Test

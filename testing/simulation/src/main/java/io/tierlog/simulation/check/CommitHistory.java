@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** What the replicas of one partition have committed and when, read from their high watermarks after every event. */
@@ -84,12 +83,11 @@ public final class CommitHistory {
 
     /** Returns whether the record that {@code epoch} wrote at {@code offset} is the committed one. */
     boolean isCommitted(long offset, int epoch) {
-        Map.Entry<Long, Integer> entry = epochsByStartOffset.floorEntry(offset);
-        return offset < endOffset && entry != null && entry.getValue() == epoch;
+        return getEpoch(offset) == epoch;
     }
 
     /** Returns the first offset of {@code offsets} at which another epoch than {@code epoch} has committed, or -1. */
-    long findOtherEpoch(OffsetRange offsets, int epoch) {
+    public long findOtherEpoch(OffsetRange offsets, int epoch) {
         for (long offset = offsets.startOffset(); offset < Math.min(offsets.endOffset(), endOffset); offset++) {
             if (!isCommitted(offset, epoch)) {
                 return offset;
@@ -98,9 +96,10 @@ public final class CommitHistory {
         return -1;
     }
 
-    /** Returns the epoch of the committed record at {@code offset}. */
-    int getEpoch(long offset) {
-        return Objects.requireNonNull(epochsByStartOffset.floorEntry(offset)).getValue();
+    /** Returns the epoch of the committed record at {@code offset}, or -1. */
+    public int getEpoch(long offset) {
+        Map.Entry<Long, Integer> entry = epochsByStartOffset.floorEntry(offset);
+        return offset < endOffset && entry != null ? entry.getValue() : -1;
     }
 
     /** Returns when the record at {@code offset} was committed, or {@link Long#MAX_VALUE} if it is not. */

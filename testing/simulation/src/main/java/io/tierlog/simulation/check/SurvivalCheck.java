@@ -2,9 +2,7 @@ package io.tierlog.simulation.check;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
-import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
-import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulation.check.StoredRecords.StoredRecord;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -90,51 +88,27 @@ public final class SurvivalCheck {
         return lossCounts.getOrDefault(partitionId, 0);
     }
 
-    /** Checks a gap that the metadata has just recorded. */
-    public void checkGap(PartitionId partitionId, OffsetRange gap) {
+    /**
+     * Checks the gaps that one recovery has just recorded, in offset order; it keeps the objects between them.
+     *
+     * @param unprovenOffset from where on the cluster cannot know whether a later epoch has replaced a surviving log's
+     *     records. It must not serve those at their offsets, but keep them like the records of an unreachable replica
+     */
+    public void checkGaps(PartitionId partitionId, List<OffsetRange> gaps, long unprovenOffset) {
         CommitHistory commits = getCommits(partitionId);
         long survivingEndOffset = getSurvivingEndOffset(partitionId);
-        boolean confirmed = confirmedPartitions.remove(partitionId);
-        if (gap.endOffset() < commits.getEndOffset() || (gap.startOffset() < survivingEndOffset && !confirmed)) {
+        long requiredEndOffset =
+                confirmedPartitions.remove(partitionId) ? 0 : Math.min(survivingEndOffset, unprovenOffset);
+        if (gaps.getLast().endOffset() < commits.getEndOffset()
+                || gaps.getFirst().startOffset() < requiredEndOffset) {
             throw new AssertionError(
-                    "A surviving copy was given up: gap=%s, but the records below offset=%d have a copy and committedOffset=%d (partition=%s)"
-                            .formatted(gap, survivingEndOffset, commits.getEndOffset(), partitionId));
+                    "A surviving copy was given up: gaps=%s, but the records below offset=%d have a copy and committedOffset=%d (partition=%s)"
+                            .formatted(gaps, survivingEndOffset, commits.getEndOffset(), partitionId));
         }
-        addSkippedCopies(partitionId, new OffsetRange(gap.startOffset(), survivingEndOffset));
+        gaps.forEach(gap -> addSkippedCopies(
+                partitionId, new OffsetRange(gap.startOffset(), Math.min(gap.endOffset(), survivingEndOffset))));
         firstLostOffsets.remove(partitionId);
         lossCounts.merge(partitionId, 1, Integer::sum);
-    }
-
-    /** Checks that a new remote segment has the committed records; {@code previousImage} precedes its commit. */
-    public void checkSegment(PartitionId partitionId, RemoteSegment segment, MetadataImage previousImage) {
-        CommitHistory commits = getCommits(partitionId);
-        long offset = commits.findOtherEpoch(
-                new OffsetRange(segment.startOffset(), segment.endOffset()), segment.dataEpoch());
-        if (offset < 0) {
-            return;
-        }
-        if ((offset >= getSurvivingEndOffset(partitionId) || confirmedPartitions.contains(partitionId))
-                && commits.getEpoch(offset)
-                        > previousImage
-                                .getCommittedLog(partitionId)
-                                .getEndPosition()
-                                .epoch()) {
-            throw new DocumentedLimitException(DocumentedLimitException.Limit.UNREPORTED_EPOCH);
-        }
-        throw new AssertionError(
-                "One record per offset: epoch=%d committed offset=%d, but the chain has %s (partition=%s)"
-                        .formatted(commits.getEpoch(offset), offset, segment, partitionId));
-    }
-
-    /** Checks a partition that is created again after a restore has omitted it. */
-    public void checkRecreation(PartitionId partitionId) {
-        if (getSurvivingEndOffset(partitionId) > 0) {
-            throw new AssertionError(
-                    "A surviving copy was given up: partition=%s is created again, but the records below offset=%d have a copy"
-                            .formatted(partitionId, getSurvivingEndOffset(partitionId)));
-        } else if (getCommits(partitionId).getEndOffset() > 0) {
-            throw new DocumentedLimitException(DocumentedLimitException.Limit.UNKNOWN_PARTITION);
-        }
     }
 
     /** Records offsets inside a gap whose records must stay on a disk. */

@@ -38,7 +38,12 @@ public final class InvariantChecker {
         private final PartitionHistory history;
         private final CommitHistory commits = new CommitHistory();
         private long checkedOffset;
+        /** The last leader epoch with a writable leader. */
+        private int writableEpoch;
+
+        /** Whether the partition has had no writable leader since a restore. */
         private boolean restored;
+
         private @Nullable Partition partition;
         private @Nullable TopicConfig config;
 
@@ -151,7 +156,11 @@ public final class InvariantChecker {
             checkReplicas(observation, partition);
             Partition previous = observation.partition;
             if (partition != previous) {
-                checkSurvival(observation, partition);
+                recordGaps(observation, partition.remoteLog());
+                if (partition.state().hasWritableLeader()) {
+                    observation.writableEpoch = partition.state().leaderEpoch();
+                    observation.restored = false;
+                }
             }
             if (partition != previous || observation.commits.getEndOffset() != observation.checkedOffset) {
                 checkDurability(observation, partition);
@@ -179,35 +188,25 @@ public final class InvariantChecker {
         checkedImage = image;
     }
 
-    private void checkSurvival(Observation observation, Partition partition) {
-        PartitionId partitionId = observation.history.getPartitionId();
-        Partition previous = observation.partition;
-        if (previous == null && observation.restored && partition.state().hasWritableLeader()) {
-            survivalCheck.checkRecreation(partitionId);
-        }
-        for (RemoteSegment segment : partition.remoteLog().segments()) {
-            if (previous != null
-                    && segment.startOffset() >= previous.remoteLog().endOffset()) {
-                survivalCheck.checkSegment(partitionId, segment, checkedImage);
-            }
-        }
-        recordGaps(observation, partition.remoteLog());
-    }
-
     private void recordGaps(Observation observation, RemoteLog remoteLog) {
-        for (OffsetRange gap : remoteLog.gaps()) {
-            if (observation.commits.getGaps().contains(gap)) {
-                continue;
-            }
-            if (isSuperseded(observation, gap, remoteLog)) {
-                observation.commits.addGap(gap);
-            } else {
-                LOG.info("partition={} has gap={}", observation.history.getPartitionId(), gap);
-                survivalCheck.checkGap(observation.history.getPartitionId(), gap);
-                observation.commits.addGap(gap);
-                observation.history.addGap(gap);
-            }
+        PartitionId partitionId = observation.history.getPartitionId();
+        List<OffsetRange> newGaps = remoteLog.gaps().stream()
+                .filter(gap -> !observation.commits.getGaps().contains(gap))
+                .toList();
+        List<OffsetRange> lostRanges = newGaps.stream()
+                .filter(gap -> !isSuperseded(observation, gap, remoteLog))
+                .toList();
+        if (!lostRanges.isEmpty()) {
+            LOG.info("partition={} has gaps={}", partitionId, lostRanges);
+            boolean mayBeReplaced = observation.restored
+                    || observation.commits.getEpoch(lostRanges.getFirst().startOffset()) < observation.writableEpoch;
+            survivalCheck.checkGaps(
+                    partitionId,
+                    lostRanges,
+                    mayBeReplaced ? checkedImage.getCommittedLog(partitionId).endOffset() : Long.MAX_VALUE);
+            lostRanges.forEach(observation.history::addGap);
         }
+        newGaps.forEach(observation.commits::addGap);
     }
 
     /** A checkpoint of the offsets topic replaces the records before it; the committers check that it has their offsets. */
@@ -318,7 +317,7 @@ public final class InvariantChecker {
                     "One remote chain: %s is above committedOffset=%d",
                     segment,
                     observation.commits.getEndOffset());
-            // A recovery adds the complete objects of earlier leaders, whose records SurvivalCheck has compared.
+            // A recovery adds the complete objects of earlier leaders, whose records are compared below.
             history.checkCondition(
                     segment.uploaderEpoch() == previous.state().leaderEpoch()
                             || previousLog.detachedSegments().stream()
@@ -327,6 +326,13 @@ public final class InvariantChecker {
                     "Fencing: %s was committed in leaderEpoch=%d",
                     segment,
                     previous.state().leaderEpoch());
+            long replacedOffset = observation.commits.findOtherEpoch(
+                    new OffsetRange(segment.startOffset(), segment.endOffset()), segment.dataEpoch());
+            history.checkCondition(
+                    replacedOffset < 0,
+                    "One record per offset: another epoch committed offset=%d of %s",
+                    replacedOffset,
+                    segment);
             history.checkCondition(
                     bucket.findObject(key) != null, "The object of the committed %s does not exist", segment);
             expectedOffset = segment.endOffset();

@@ -94,7 +94,10 @@ public final class PartitionHistory {
 
     /** Removes the records from {@code offset} on, after the destruction of all their copies. Their offsets stay taken. */
     public void removeRecordsFrom(long offset) {
-        SortedMap<Long, Long> lostRecords = recordIdsByOffset.tailMap(offset);
+        removeRecords(recordIdsByOffset.tailMap(offset));
+    }
+
+    private void removeRecords(SortedMap<Long, Long> lostRecords) {
         lostRecords.values().forEach(offsetsByRecordId::remove);
         lostRecordIdsByOffset.putAll(lostRecords);
         lostRecords.clear();
@@ -103,7 +106,7 @@ public final class PartitionHistory {
     /** Removes the records that {@code partition recover} has skipped. */
     public void addGap(OffsetRange gap) {
         gaps.add(gap);
-        removeRecordsFrom(gap.startOffset());
+        removeRecords(recordIdsByOffset.subMap(gap.startOffset(), gap.endOffset()));
         discontinuityCount++;
     }
 

@@ -35,6 +35,7 @@ public final class SimulatedBroker {
     private @Nullable GroupCoordinator coordinator;
     private int shardCount;
     private boolean hasInaccessiblePaths;
+    private boolean mayBeUnregistered;
 
     SimulatedBroker(Simulation simulation, int brokerId, List<Endpoint> controllers) {
         this.simulation = simulation;
@@ -80,8 +81,23 @@ public final class SimulatedBroker {
 
     /** Lets an {@link IOException} end the current process without failing the simulation. */
     public void allowIoFailures() {
-        node.allowFatalErrors(error ->
-                Stream.iterate(error, Objects::nonNull, Throwable::getCause).anyMatch(IOException.class::isInstance));
+        node.allowFatalErrors(error -> restartIfUnregistered(error)
+                || Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(IOException.class::isInstance));
+    }
+
+    /** Lets the broker stop when it finds itself unregistered, and starts it again then. */
+    public void allowUnregistration() {
+        mayBeUnregistered = true;
+    }
+
+    private boolean restartIfUnregistered(Throwable error) {
+        boolean unregistered =
+                mayBeUnregistered && String.valueOf(error.getMessage()).contains("has unregistered");
+        if (unregistered) {
+            simulation.schedule(Duration.ofMillis(100), this::startBroker);
+        }
+        return unregistered;
     }
 
     /** Starts the broker unless it runs. The shard count varies from start to start. */
@@ -91,7 +107,7 @@ public final class SimulatedBroker {
         }
         node.getDisk().cancelScheduledCrash();
         node.getDisk().setSyncsFailing(false);
-        node.allowFatalErrors(error -> false);
+        node.allowFatalErrors(this::restartIfUnregistered);
         if (hasInaccessiblePaths) {
             allowIoFailures();
         }

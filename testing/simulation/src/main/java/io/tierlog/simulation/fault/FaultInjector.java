@@ -200,6 +200,7 @@ public final class FaultInjector {
         }
         adminChanges.drainBroker(broker.getBrokerId(), true);
         timer.runLater(() -> {
+            broker.allowUnregistration();
             adminChanges.unregisterBroker(broker.getBrokerId());
             timer.runLater(() -> {
                 broker.startBroker();
