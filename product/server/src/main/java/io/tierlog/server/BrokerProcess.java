@@ -98,6 +98,11 @@ public final class BrokerProcess implements AutoCloseable {
             http.setAuthorizer((userName, password, host) ->
                     policy.allowsMonitoring(broker.getImage().accessControl(), userName, password, host));
         }
+        // Replay writes at most a quarter of each tail cache to segment files. The batches take at most 98% of the
+        // capacity.
+        system.getSpaceReserve()
+                .startAllocation(Math.min(
+                        (long) budget.shardCount() * budget.tailCacheBytes() / 2, config.localCapacityBytes() / 100));
         waitUntilReady(broker, config);
         BrokerServices services = new BrokerServices(
                 environment,

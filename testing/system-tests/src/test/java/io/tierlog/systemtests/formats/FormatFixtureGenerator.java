@@ -10,6 +10,7 @@ import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
+import io.tierlog.runtime.system.SpaceReserve;
 import io.tierlog.systemtests.formats.FormatFixture.Event;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
@@ -74,6 +75,7 @@ class FormatFixtureGenerator {
                         "--numeric-owner",
                         // The lock files name the process and its host.
                         "--exclude=*lock",
+                        "--exclude=" + SpaceReserve.FILE_NAME,
                         BROKER + "/data",
                         CONTROLLER + "/data",
                         "object-store")
