@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * The settings of one broker.
  *
  * @param replicationListenAddress where the replication listener binds; {@code replicationAddress} is what peers use
- * @param coldResultBytes the memory of one shard for the results of cold reads that await a fetch, per tier;
- *     stalled remote reads have half as much again
  * @param fetchBufferBytes the memory of the broker for the records of fetch responses
  */
 public record BrokerConfig(
@@ -32,7 +30,7 @@ public record BrokerConfig(
         int shardCount,
         StorageConfig storage,
         TieringConfig tiering,
-        int coldResultBytes,
+        
         long fetchBufferBytes) {
 
     /** Returns the production settings for {@code node} within the shares of {@code budget}. */
@@ -56,10 +54,10 @@ public record BrokerConfig(
                 TieringConfig.createDefault(
                         node.dataDirectory(),
                         capacityBytes,
-                        budget.direct().tieringBytes(),
+                        budget,
                         new ScrubConfig(
                                 node.scrub().bytesPerSecond(), node.scrub().interval())),
-                (int) Math.min(budget.direct().coldResultBytes() * 2 / 5 / budget.shardCount(), 256 << 20),
+                
                 // The listener has the remaining quarter, for the encoded fields of unwritten responses.
                 budget.direct().fetchBytes() * 3 / 4);
     }

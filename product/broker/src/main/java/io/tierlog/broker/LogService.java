@@ -1,4 +1,5 @@
 package io.tierlog.broker;
+import io.tierlog.broker.fetch.ReadClient;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.admin.ListedOffset;
@@ -47,8 +48,12 @@ public interface LogService {
             int timeoutMs,
             AppendCallback callback);
 
-    /** Opens a session. {@code clientKey} identifies the client for the fair sharing of cold reads. */
-    ReadSession openReadSession(String clientKey);
+    ReadSession openReadSession(ReadClient client);
+
+/** Opens a session for a reader that has its own share of the cold reads. */
+default ReadSession openReadSession(String clientKey) {
+return openReadSession(new ReadClient(clientKey, clientKey));
+}
 
     /**
      * Answers ListOffsets; {@code timestamp} is a time or one of the protocol's negative constants. The latest offset

@@ -1,4 +1,5 @@
 package io.tierlog.broker;
+import io.tierlog.broker.fetch.ReadClient;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.admin.LeaderRequest;
@@ -132,14 +133,14 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
-    public ReadSession openReadSession(String clientKey) {
+    public ReadSession openReadSession(ReadClient client) {
         return new ShardedReadSession(
                 environment.clock(),
                 environment.random(),
                 shard.getReplication().getPacing(),
                 loop,
                 readLinks,
-                clientKey);
+                client);
     }
 
     @Override

@@ -66,7 +66,7 @@ final class Shard implements PartitionLookup {
                 replication.getDiskBudget(),
                 environment.metrics(),
                 (partitionId, leaderEpoch) -> getReplica(partitionId).requireWriter(leaderEpoch));
-        this.reads = new ShardReads(this, loop, environment.allocator(), fetchMemory, config.coldResultBytes());
+        this.reads = new ShardReads(this, loop, environment.allocator(), fetchMemory);
     }
 
     int getIndex() {

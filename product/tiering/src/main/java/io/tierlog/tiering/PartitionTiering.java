@@ -1,4 +1,5 @@
 package io.tierlog.tiering;
+import io.tierlog.tiering.read.ColdReadResult;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.metadata.RemoteLog;
@@ -43,13 +44,13 @@ public interface PartitionTiering {
 
     /**
      * Returns verified, whole batches from the local disk or the store, from the one that contains {@code offset} on: at
-     * least one, none at or above {@code limitOffset}, and otherwise at most {@code maxBytes}. The caller releases them.
+     * least one, none at or above {@code limitOffset}, and otherwise at most {@code maxBytes}. The caller takes or discards them.
      *
      * @param offset at or above the log start offset, and not in a gap
      * @param remoteOnly ignores the local log, which a read-only leader cannot trust
      * @param clientKey identifies the client among which the cold budget is shared
      */
-    CompletableFuture<ByteBuf> readBatches(
+    CompletableFuture<ColdReadResult> readBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey);
 
     /** Returns the first record from the log start offset up to {@code limitOffset} at or after {@code timestamp}. */

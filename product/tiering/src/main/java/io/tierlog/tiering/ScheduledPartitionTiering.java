@@ -1,4 +1,5 @@
 package io.tierlog.tiering;
+import io.tierlog.tiering.read.ColdReadResult;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
@@ -147,7 +148,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     }
 
     @Override
-    public CompletableFuture<ByteBuf> readBatches(
+    public CompletableFuture<ColdReadResult> readBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
         return reader.readBatches(offset, limitOffset, maxBytes, remoteOnly, clientKey);
     }

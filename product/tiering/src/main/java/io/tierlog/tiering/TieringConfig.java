@@ -1,4 +1,5 @@
 package io.tierlog.tiering;
+import io.tierlog.common.config.ProcessBudget;
 
 import static io.tierlog.common.config.ConfigChecks.checkMinimum;
 
@@ -29,9 +30,12 @@ public record TieringConfig(
         checkMinimum("maxRangeBytes", coldReads.maxRangeBytes(), chunkBytes);
     }
 
-    /** Returns the production settings for {@code memoryBytes} of direct memory. */
+    /** Returns the production settings within the shares of {@code budget}. */
     public static TieringConfig createDefault(
-            Path dataDirectory, OptionalLong localCapacityBytes, long memoryBytes, ScrubConfig scrub) {
+            Path dataDirectory, OptionalLong localCapacityBytes, ProcessBudget budget, ScrubConfig scrub) {
+long memoryBytes = budget.direct().tieringBytes();
+// Footers and pages have one cache each, and the inputs of repairs half as much.
+long indexCacheBytes = budget.heap().indexCacheBytes() * 2 / 5;
         long uploadMemoryBytes = Math.clamp(memoryBytes * 3 / 16, 16L * MIB, 512L * MIB);
         long downloadMemoryBytes = Math.clamp(memoryBytes / 8, 8L * MIB, 512L * MIB);
         // The remaining sixteenth is for hedged requests and for the buffers of the encoders.
@@ -47,9 +51,10 @@ public record TieringConfig(
                         /* pageEntryCount= */ 2048),
                 new ColdReadConfig(
                         /* maxRangeBytes= */ 4 * MIB,
-                        downloadMemoryBytes,
+/* resultMemoryBytes= */ Math.max(8L * MIB, budget.direct().coldResultBytes()),
+downloadMemoryBytes,
                         chunkCacheBytes,
-                        /* indexCacheBytes= */ 48 * MIB,
+                        indexCacheBytes,
                         /* maxReadAheadBytes= */ 96 * MIB),
                 scrub);
     }

@@ -31,7 +31,8 @@ class DiskPressureTest {
                             /* pageEntryCount= */ 2048),
                     new ColdReadConfig(
                             /* maxRangeBytes= */ 64 << 10,
-                            /* downloadMemoryBytes= */ 1 << 20,
+                            /* resultMemoryBytes= */ 1 << 20,
+/* downloadMemoryBytes= */ 1 << 20,
                             /* chunkCacheBytes= */ 1 << 20,
                             /* indexCacheBytes= */ 1 << 20,
                             /* maxReadAheadBytes= */ 1 << 20),

@@ -1,4 +1,6 @@
 package io.tierlog.tiering;
+import io.tierlog.tiering.read.ColdReadResult;
+import io.tierlog.common.io.Futures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -173,9 +175,11 @@ final class TieringFixture {
     }
 
     CompletableFuture<ByteBuf> startRead(int partition, long offset, int maxBytes, String clientKey) {
-        return leader.tieredLogs
-                .get(partition)
-                .readBatches(offset, leader.logs.get(partition).getHighWatermark(), maxBytes, false, clientKey);
+        CompletableFuture<ColdReadResult> read = leader.tieredLogs.get(partition).readBatches(offset, leader.logs.get(partition).getHighWatermark(), maxBytes, false, clientKey);
+CompletableFuture<ByteBuf> batches = new CompletableFuture<>();
+Futures.forwardOutcome(read.thenApply(ColdReadResult::takeBatches), batches);
+batches.whenComplete((_, _) -> read.cancel(false));
+return batches;
     }
 
     /** Checks the result of a read at {@code offset}, and returns the offset that follows it. */
@@ -310,6 +314,7 @@ final class TieringFixture {
                         /* pageEntryCount= */ 12),
                 new ColdReadConfig(
                         /* maxRangeBytes= */ 2048,
+                        /* resultMemoryBytes= */ 32 << 10,
                         /* downloadMemoryBytes= */ 16 << 10,
                         /* chunkCacheBytes= */ 32 << 10,
                         /* indexCacheBytes= */ 8 << 10,

@@ -19,7 +19,7 @@ final class SessionPartitionSet {
     private final EventLoop loop;
     private final ResponseBuffers buffers;
     private final PendingColdReads coldReads;
-    private final String clientKey;
+    private final ReadClient client;
     private final Runnable changeListener;
     private final Map<PartitionId, PartitionFetcher> fetchers = new HashMap<>();
     private final ArrayDeque<PartitionFetcher> changedFetchers = new ArrayDeque<>();
@@ -33,18 +33,18 @@ final class SessionPartitionSet {
             EventLoop loop,
             ResponseBuffers buffers,
             PendingColdReads coldReads,
-            String clientKey,
+            ReadClient client,
             Runnable changeListener) {
         this.partitions = partitions;
         this.loop = loop;
         this.buffers = buffers;
         this.coldReads = coldReads;
-        this.clientKey = clientKey;
+        this.client = client;
         this.changeListener = changeListener;
     }
 
-    String getClientKey() {
-        return clientKey;
+    ReadClient getClient() {
+        return client;
     }
 
     /** Returns how many partitions the current round evaluates. Those at the end of their logs are not among them. */

@@ -11,17 +11,16 @@ public final class ShardReads {
     private final ResponseBuffers buffers;
     private final PendingColdReads coldReads;
 
-    /** {@code coldResultBytes} is the memory, per tier, for the results of cold reads that await a fetch. */
+    
     public ShardReads(
             PartitionLookup partitions,
             EventLoop loop,
             ByteBufAllocator allocator,
-            FetchMemory memory,
-            int coldResultBytes) {
+            FetchMemory memory) {
         this.partitions = partitions;
         this.loop = loop;
         this.buffers = new ResponseBuffers(memory, loop, allocator);
-        this.coldReads = new PendingColdReads(loop, coldResultBytes);
+        this.coldReads = new PendingColdReads(loop);
     }
 
     public void onTick() {
@@ -30,7 +29,7 @@ public final class ShardReads {
     }
 
     /** Callable from any thread; the result is used only on this shard. */
-    SessionPartitionSet createPartitionSet(String clientKey, Runnable changeListener) {
-        return new SessionPartitionSet(partitions, loop, buffers, coldReads, clientKey, changeListener);
+    SessionPartitionSet createPartitionSet(ReadClient client, Runnable changeListener) {
+        return new SessionPartitionSet(partitions, loop, buffers, coldReads, client, changeListener);
     }
 }

@@ -50,13 +50,13 @@ public final class ShardedReadSession implements ReadSession {
             Pacing pacing,
             EventLoop loop,
             List<ShardLink<ShardReads>> links,
-            String clientKey) {
+            ReadClient client) {
         this.loop = loop;
         this.clock = clock;
         this.random = random;
         this.pacing = pacing;
         this.shards =
-                links.stream().map(link -> new ShardHandle(link, clientKey)).toList();
+                links.stream().map(link -> new ShardHandle(link, client)).toList();
         this.nextRoundNanos = clock.getMonotonicNanos();
     }
 
@@ -259,11 +259,11 @@ public final class ShardedReadSession implements ReadSession {
         private List<SessionPartitionSet.Update> updates = new ArrayList<>();
         private boolean used;
 
-        ShardHandle(ShardLink<ShardReads> link, String clientKey) {
+        ShardHandle(ShardLink<ShardReads> link, ReadClient client) {
             this.link = link;
             this.partitionSet = link.owner()
                     .createPartitionSet(
-                            clientKey, () -> link.responses().postTask(ShardedReadSession.this::requestRound));
+                            client, () -> link.responses().postTask(ShardedReadSession.this::requestRound));
         }
 
         void startRound(ShardFetchResult result) {

@@ -1,4 +1,5 @@
 package io.tierlog.broker.partition;
+import io.tierlog.tiering.read.ColdReadResult;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
@@ -35,7 +36,7 @@ public interface ReadablePartition {
     TailRange findTailRange(long offset, int maxBytes);
 
     /** Reads committed batches from the disk or the store: at least one, and otherwise at most {@code maxBytes}. */
-    CompletableFuture<ByteBuf> readBatches(long offset, int maxBytes, String clientKey);
+    CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, String clientKey);
 
     /** Returns the first committed record at or after {@code timestamp}. */
     CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp);

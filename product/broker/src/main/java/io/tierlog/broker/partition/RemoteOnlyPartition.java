@@ -1,4 +1,5 @@
 package io.tierlog.broker.partition;
+import io.tierlog.tiering.read.ColdReadResult;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
@@ -51,7 +52,7 @@ public record RemoteOnlyPartition(PartitionTiering tiering, RemoteLog remoteLog)
     }
 
     @Override
-    public CompletableFuture<ByteBuf> readBatches(long offset, int maxBytes, String clientKey) {
+    public CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, String clientKey) {
         return tiering.readBatches(offset, getHighWatermark(), maxBytes, true, clientKey);
     }
 

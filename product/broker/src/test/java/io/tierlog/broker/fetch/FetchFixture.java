@@ -46,7 +46,7 @@ abstract class FetchFixture implements PartitionLookup {
 
     ReadSession openSession(long offset, List<FakePartition> readPartitions) {
         ReadSession session = new ShardedReadSession(
-                environment.clock(), environment.random(), new Pacing(), loop, links, "client-" + sessionCount++);
+                environment.clock(), environment.random(), new Pacing(), loop, links, new ReadClient("connection-" + sessionCount++, "client"));
         readPartitions.forEach(read -> session.updatePartition(read.served.getPartitionId(), offset, -1, -1, 1 << 20));
         return session;
     }
@@ -80,7 +80,7 @@ abstract class FetchFixture implements PartitionLookup {
     }
 
     private ShardLink<ShardReads> startShard(EventLoop shardLoop) {
-        ShardReads reads = new ShardReads(this, shardLoop, environment.allocator(), memory, 8 << 20);
+        ShardReads reads = new ShardReads(this, shardLoop, environment.allocator(), memory);
         scheduleTick(shardLoop, reads);
         return ShardLink.connectLoops(loop, shardLoop, reads);
     }

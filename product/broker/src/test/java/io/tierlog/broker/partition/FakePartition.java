@@ -1,4 +1,6 @@
 package io.tierlog.broker.partition;
+import io.tierlog.tiering.limit.FairBudget;
+import io.tierlog.tiering.read.ColdReadResult;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -136,9 +138,10 @@ public final class FakePartition implements ReadablePartition, Leadership {
     }
 
     @Override
-    public CompletableFuture<ByteBuf> readBatches(long offset, int maxBytes, String clientKey) {
-        coldReads.add(new CompletableFuture<>());
-        return coldReads.getLast();
+    public CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, String clientKey) {
+coldReads.add(new CompletableFuture<>());
+FairBudget.Permit permit = FairBudget.createUndivided(8 << 20, 8 << 20).acquirePermit(clientKey, maxBytes).join();
+return coldReads.getLast().thenApply(batches -> new ColdReadResult(batches, permit));
     }
 
     @Override

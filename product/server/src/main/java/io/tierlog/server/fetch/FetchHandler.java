@@ -1,4 +1,5 @@
 package io.tierlog.server.fetch;
+import io.tierlog.broker.fetch.ReadClient;
 
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
@@ -118,8 +119,9 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
             return session;
         }
         lastSessionId = lastSessionId % Integer.MAX_VALUE + 1;
-        ReadSession reader = services.getLogService()
-                .openReadSession(connection.getRemoteAddress().toString());
+        // A client gets no larger share of the cold reads by opening more connections.
+String shareKey = connection.getSession().requireUserName() + "\n" + context.header().clientId();
+ReadSession reader = services.getLogService().openReadSession(new ReadClient(connection.getRemoteAddress().toString(), shareKey));
         FetchSession session = new FetchSession(
                 lastSessionId, usesTopicIds(context), reader, change -> trackedPartitionCount += change);
         connection.replaceShardState(session);

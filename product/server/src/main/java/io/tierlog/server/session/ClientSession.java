@@ -120,7 +120,7 @@ public final class ClientSession {
         return credentials.isEmpty() ? null : credentials.getFirst().userId();
     }
 
-    private String requireUserName() {
+    public String requireUserName() {
         if (userName == null) {
             throw new InvalidRequestException(
                     "The client has not authenticated; it needs SASL or a client certificate");

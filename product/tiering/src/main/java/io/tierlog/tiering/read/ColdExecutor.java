@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
- * Runs the blocking and the CPU-bound steps of cold reads on {@link Threads.Priority#COLD} threads, fairly among clients,
+ * The one fair queue of cold reads. It runs their blocking and CPU-bound steps on {@link Threads.Priority#COLD} threads,
  * and limits the bytes that they deliver. Owned by the tiering event loop, on which its futures complete.
  *
  * <p>Thread priority does not cover the disk or the sockets. So the delivery rate also adapts to the
@@ -40,8 +40,8 @@ final class ColdExecutor {
     private final EventLoop loop;
     private final BooleanSupplier hasUploadPriority;
     private final Worker worker;
-    private final FairBudget budget;
-    private final FairBudget cachedDeliveryBudget;
+    private final FairBudget.Share threadShare;
+private final FairBudget.Share loopShare;
     private final List<EventLoop> shardLoops = new ArrayList<>();
     private volatile double bytesPerSecond = MAX_BYTES_PER_SECOND;
     private DecayingRate deliveryRate;
@@ -65,8 +65,9 @@ final class ColdExecutor {
         int threadCount = Math.clamp(threads.getProcessorCount(), 2, 8);
         this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
         long capacityBytes = (long) threadCount * maxRangeBytes;
-        this.budget = new FairBudget(capacityBytes, capacityBytes);
-        this.cachedDeliveryBudget = new FairBudget(maxRangeBytes, maxRangeBytes);
+        FairBudget queue = new FairBudget(capacityBytes + maxRangeBytes);
+this.threadShare = queue.addShare(capacityBytes, capacityBytes);
+this.loopShare = queue.addShare(maxRangeBytes, maxRangeBytes);
         this.deliveredUntilNanos = clock.getMonotonicNanos();
         this.deliveryRate = new DecayingRate(0, deliveredUntilNanos);
         this.nextProbeNanos = deliveredUntilNanos;
@@ -74,7 +75,7 @@ final class ColdExecutor {
         metrics.registerGauge(
                 "tiering_cold_tasks_waiting",
                 "Steps of cold reads that wait for a thread.",
-                () -> budget.getWaitingCount() + cachedDeliveryBudget.getWaitingCount());
+                () -> threadShare.getWaitingCount() + loopShare.getWaitingCount());
         metrics.registerGauge(
                 "tiering_cold_limit_bytes_per_second", "The adaptive limit of cold reads.", () -> bytesPerSecond);
     }
@@ -98,7 +99,7 @@ final class ColdExecutor {
      * than the wait for a cold thread that is decoding the same client's read-ahead.
      */
     CompletableFuture<ByteBuf> runCachedDelivery(String clientKey, long sizeBytes, Supplier<ByteBuf> copy) {
-        return cachedDeliveryBudget
+        return loopShare
                 .acquirePermit(clientKey, computeWeight(sizeBytes))
                 .thenCompose(permit -> Futures.startOn(loop, () -> CompletableFuture.completedFuture(copy.get()))
                         .whenComplete((batches, error) ->
@@ -113,7 +114,7 @@ final class ColdExecutor {
     private <T> CompletableFuture<T> runTask(
             Owner owner, long sizeBytes, Callable<T> task, ToLongFunction<T> getDeliveredBytes) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        budget.acquirePermit(owner, computeWeight(sizeBytes))
+        threadShare.acquirePermit(owner, computeWeight(sizeBytes))
                 .thenAccept(permit -> loop.handleCompletion(
                         worker.submit(task),
                         value -> {

@@ -1,4 +1,6 @@
 package io.tierlog.tiering.read;
+import java.util.concurrent.CancellationException;
+import io.tierlog.tiering.limit.FairBudget;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
@@ -32,7 +34,8 @@ public final class ColdReads {
     private final int chunkBytes;
     private final BlockCodec codec;
     private final EventLoop loop;
-    private final ColdExecutor executor;
+    private final ColdReadMemory memory;
+private final ColdExecutor executor;
     private final Downloader downloader;
     private final RemoteCatalog catalog;
     private final ChunkLoader loader;
@@ -53,14 +56,15 @@ public final class ColdReads {
         this.chunkBytes = chunkBytes;
         this.codec = codec;
         this.loop = loop;
-        this.executor = new ColdExecutor(
+        this.memory = ColdReadMemory.create(config, environment.metrics());
+this.executor = new ColdExecutor(
                 environment.clock(),
                 environment.threads(),
                 environment.metrics(),
                 config.maxRangeBytes(),
                 loop,
                 hasUploadPriority);
-        this.downloader = new Downloader(environment, config, chunkBytes, store, health, loop, executor);
+        this.downloader = new Downloader(environment, config, chunkBytes, store, health, loop, executor, memory.downloads());
         this.catalog = new RemoteCatalog(downloader, config.indexCacheBytes());
         this.loader = new ChunkLoader(environment.clock(), environment.metrics(), config, codec, loop, downloader);
         this.reader = new RemoteReader(environment, config, chunkBytes, loop, executor, catalog, loader);
@@ -105,7 +109,12 @@ public final class ColdReads {
         };
     }
 
-    CompletableFuture<ByteBuf> readRemoteBatches(RemoteReadRequest read) {
+    /** Reserves the memory for one attempt of a consumer's read. A remote one retains at least a whole chunk. */
+CompletableFuture<FairBudget.Permit> reserveResult(String clientKey, boolean local, int maxBytes) {
+return local ? memory.localResults().acquirePermit(clientKey, maxBytes) : memory.remoteResults().acquirePermit(clientKey, Math.max(maxBytes, chunkBytes));
+}
+
+CompletableFuture<ByteBuf> readRemoteBatches(RemoteReadRequest read) {
         return reader.readBatches(read);
     }
 
@@ -131,11 +140,7 @@ public final class ColdReads {
             OffsetRange range,
             BooleanSupplier isAbandoned,
             Function<RemoteTimestampSearch, CompletableFuture<T>> search) {
-        return reader.admitRead(
-                RemoteTimestampSearch.CLIENT_KEY,
-                chunkBytes,
-                isAbandoned,
-                () -> search.apply(new RemoteTimestampSearch(executor, catalog, loader, chain, range)));
+        return memory.remoteResults().runWithPermit(loop, RemoteTimestampSearch.CLIENT_KEY, chunkBytes, () -> isAbandoned.getAsBoolean() ? CompletableFuture.<T>failedFuture(new CancellationException("The search was abandoned")) : search.apply(new RemoteTimestampSearch(executor, catalog, loader, chain, range)));
     }
 
     /** Returns the producer state at the end of the segment that contains {@code offset}. */

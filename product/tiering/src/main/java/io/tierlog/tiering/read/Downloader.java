@@ -32,7 +32,7 @@ final class Downloader {
     private final StoreHealth health;
     private final EventLoop loop;
     private final ColdExecutor executor;
-    private final FairBudget budget;
+    private final FairBudget.Share budget;
     private final BufferPool buffers;
     private final RequestHedger smallRequestHedger;
     private final RequestHedger largeRequestHedger;
@@ -46,23 +46,22 @@ final class Downloader {
             ObjectStore store,
             StoreHealth health,
             EventLoop loop,
-            ColdExecutor executor) {
+            ColdExecutor executor, FairBudget.Share budget) {
         this.config = config;
         this.chunkBytes = chunkBytes;
         this.store = store;
         this.health = health;
         this.loop = loop;
         this.executor = executor;
-        long memoryBytes = config.downloadMemoryBytes();
-        this.budget = new FairBudget(memoryBytes, memoryBytes / 4 * 3);
-        this.buffers = new BufferPool(environment.allocator(), memoryBytes);
+        this.budget = budget;
+        this.buffers = new BufferPool(environment.allocator(), config.downloadMemoryBytes());
         this.smallRequestHedger = new RequestHedger(environment.clock(), environment.metrics(), loop);
         this.largeRequestHedger = new RequestHedger(environment.clock(), environment.metrics(), loop);
         Metrics metrics = environment.metrics();
         this.downloadedBytes =
                 metrics.createCounter("tiering_downloaded_bytes_total", "Bytes received from the store.");
         this.requestCount = metrics.createCounter("tiering_get_requests_total", "GET requests of cold reads.");
-        metrics.registerGauge("tiering_downloads_waiting", "Downloads that wait for memory.", budget::getWaitingCount);
+        
     }
 
     <T> CompletableFuture<T> downloadRange(

@@ -22,15 +22,14 @@ import org.jspecify.annotations.Nullable;
 /** Serves batches from downloaded chunks. Owned by the tiering event loop. */
 final class RemoteReader {
     private final ByteBufAllocator allocator;
-    private final int chunkBytes;
+    
     private final EventLoop loop;
     private final ColdExecutor executor;
     private final RemoteCatalog catalog;
     private final ChunkLoader loader;
     private final ReadAhead readAhead;
 
-    /** Bounds the chunks that reads in progress wait for or retain. */
-    private final FairBudget budget;
+    
 
     private final LongAdder deliveredBytes;
 
@@ -43,39 +42,24 @@ final class RemoteReader {
             RemoteCatalog catalog,
             ChunkLoader loader) {
         this.allocator = environment.allocator();
-        this.chunkBytes = chunkBytes;
+        
         this.loop = loop;
         this.executor = executor;
         this.catalog = catalog;
         this.loader = loader;
         this.readAhead = new ReadAhead(environment.clock(), config, chunkBytes, catalog, loader);
-        long cacheBytes = config.chunkCacheBytes();
-        this.budget = new FairBudget(cacheBytes / 4, cacheBytes / 8);
+        
         Metrics metrics = environment.metrics();
         this.deliveredBytes =
                 metrics.createCounter("tiering_remote_read_bytes_total", "Batch bytes served from the store.");
-        metrics.registerGauge(
-                "tiering_remote_reads_waiting", "Remote reads that wait for admission.", budget::getWaitingCount);
+        
     }
 
-    /** Runs {@code operation} when the chunks of about {@code sizeBytes} may be held. Thread-safe. */
-    <T> CompletableFuture<T> admitRead(
-            String clientKey, int sizeBytes, BooleanSupplier isAbandoned, Supplier<CompletableFuture<T>> operation) {
-        return budget.runWithPermit(
-                loop,
-                clientKey,
-                Math.max(sizeBytes, chunkBytes),
-                () -> isAbandoned.getAsBoolean()
-                        ? CompletableFuture.failedFuture(new CancellationException("The read was abandoned"))
-                        : operation.get());
-    }
+    
 
     /** Returns batches of one segment. Thread-safe. */
     CompletableFuture<ByteBuf> readBatches(RemoteReadRequest read) {
-        return admitRead(
-                read.clientKey(),
-                read.maxBytes(),
-                read.isAbandoned(),
+        return Futures.startOn(loop,
                 () -> catalog.findFooter(read.chain(), read.offset(), read.clientKey())
                         .thenCompose(footer -> readSegment(read, footer))
                         // One damaged chunk fails a whole GET, but must not hide the intact chunks before it.

@@ -1,4 +1,5 @@
 package io.tierlog.tiering.read;
+import org.jspecify.annotations.Nullable;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
@@ -52,12 +53,20 @@ public final class ReplicaReader {
     }
 
     /** Implements {@code PartitionTiering.readBatches}. */
-    public CompletableFuture<ByteBuf> readBatches(
+    public CompletableFuture<ColdReadResult> readBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
         int boundedMaxBytes = Math.min(maxBytes, coldReads.getMaxReadBytes());
         return retryRead(
-                isAbandoned -> attemptRead(offset, limitOffset, boundedMaxBytes, remoteOnly, clientKey, isAbandoned),
-                ByteBuf::release);
+                isAbandoned -> {
+boolean local = findLocalSegment(offset, remoteOnly) != null;
+return coldReads.reserveResult(clientKey, local, boundedMaxBytes).thenCompose(permit -> Futures.startOn(replica.getEventLoop(),
+() -> isAbandoned.getAsBoolean() || local != (findLocalSegment(offset, remoteOnly) != null) ? CompletableFuture.<ByteBuf>failedFuture(new CancellationException("The read was abandoned, or its tier has changed")) : attemptRead(offset, limitOffset, boundedMaxBytes, remoteOnly, clientKey, isAbandoned))
+.whenComplete((_, error) -> {
+if (error != null) {
+permit.release();
+}
+}).thenApply(batches -> new ColdReadResult(batches, permit)));
+}, ColdReadResult::discardBatches);
     }
 
     /** Implements {@code PartitionTiering.findTimestamp}. */
@@ -107,9 +116,8 @@ public final class ReplicaReader {
             BooleanSupplier isAbandoned) {
         LocalLog log = replica.getLog();
         RemoteLog remoteLog = replica.getRemoteLog();
-        LocalSegment segment = remoteOnly ? null : log.findSegment(offset);
-        // A damaged file is still tried while it is the only copy, because most of its batches may be intact.
-        if (segment != null && !(segment.isDamaged() && isInChain(remoteLog, offset))) {
+        LocalSegment segment = findLocalSegment(offset, remoteOnly);
+if (segment != null) {
             return log.openSegment(segment, offset + 1)
                     .thenCompose(reader -> coldReads.readLocalBatches(
                             clientKey, maxBytes, () -> reader.readBatches(offset, limitOffset, maxBytes)));
@@ -130,9 +138,7 @@ public final class ReplicaReader {
         if (failure != null && failure.current()) {
             return readFromPeers(read).exceptionallyCompose(_ -> coldReads.readRemoteBatches(read));
         }
-        return coldReads
-                .readRemoteBatches(read)
-                .exceptionallyCompose(error -> Futures.startOn(replica.getEventLoop(), () -> readFromPeers(read))
+        return coldReads.readRemoteBatches(read).exceptionallyCompose(error -> Futures.startOn(replica.getEventLoop(), () -> readFromPeers(read))
                         .exceptionallyCompose(_ -> CompletableFuture.failedFuture(error)));
     }
 
@@ -156,7 +162,13 @@ public final class ReplicaReader {
                 read.maxBytes());
     }
 
-    private static boolean isInChain(RemoteLog remoteLog, long offset) {
+    /** A damaged file is still tried while it is the only copy, because most of its batches may be intact. */
+private @Nullable LocalSegment findLocalSegment(long offset, boolean remoteOnly) {
+LocalSegment segment = remoteOnly || replica.isClosed() ? null : replica.getLog().findSegment(offset);
+return segment == null || (segment.isDamaged() && isInChain(replica.getRemoteLog(), offset)) ? null : segment;
+}
+
+private static boolean isInChain(RemoteLog remoteLog, long offset) {
         return remoteLog.logStartOffset() <= offset && offset < remoteLog.endOffset();
     }
 

@@ -21,8 +21,8 @@ public final class UploadResources {
     private static final int MAX_SEGMENT_SLOT_COUNT = 6;
 
     final UploadConfig config;
-    final FairBudget slots = new FairBudget(SLOT_COUNT, PARTITION_SLOT_COUNT);
-    final FairBudget memory;
+    final FairBudget.Share slots = FairBudget.createUndivided(SLOT_COUNT, PARTITION_SLOT_COUNT);
+    final FairBudget.Share memory;
     final BufferPool buffers;
     final RepairInputs.Cache repairInputs;
     final LongAdder segmentCount;
@@ -50,7 +50,7 @@ public final class UploadResources {
         this.codec = codec;
         this.hasUploadPriority = hasUploadPriority;
         long memoryBytes = config.memoryBytes();
-        this.memory = new FairBudget(memoryBytes, memoryBytes / 2);
+        this.memory = FairBudget.createUndivided(memoryBytes, memoryBytes / 2);
         this.buffers = new BufferPool(environment.allocator(), memoryBytes);
         this.repairInputs = new RepairInputs.Cache(repairCacheBytes);
         Threads threads = environment.threads();

@@ -13,7 +13,7 @@ class FairBudgetTest {
     private final ArrayDeque<Runnable> completions = new ArrayDeque<>();
 
     /** Requests {@code weight} again after each release. */
-    private void requestRepeatedly(FairBudget budget, String owner, long weight) {
+    private void requestRepeatedly(FairBudget.Share budget, String owner, long weight) {
         budget.acquirePermit(owner, weight).thenAccept(permit -> {
             grantedWeights.merge(owner, weight, Long::sum);
             completions.add(() -> {
@@ -25,7 +25,7 @@ class FairBudgetTest {
 
     @Test
     void sharesWeightEquallyWhateverTheSizeAndNumberOfRequests() {
-        FairBudget budget = new FairBudget(10, 10);
+        FairBudget.Share budget = FairBudget.createUndivided(10, 10);
         for (int index = 0; index < 50; index++) {
             requestRepeatedly(budget, "many", 10);
         }
@@ -42,7 +42,7 @@ class FairBudgetTest {
 
     @Test
     void limitsOneOwnerAndGrantsAnOversizedRequestAlone() {
-        FairBudget budget = new FairBudget(10, 5);
+        FairBudget.Share budget = FairBudget.createUndivided(10, 5);
         FairBudget.Permit first = budget.acquirePermit("a", 5).resultNow();
         CompletableFuture<FairBudget.Permit> second = budget.acquirePermit("a", 1);
         FairBudget.Permit other = budget.acquirePermit("b", 4).resultNow();
@@ -54,4 +54,21 @@ class FairBudgetTest {
         second.resultNow().release();
         assertThat(oversized).isDone();
     }
+
+@Test
+void fullShareBlocksNoOtherAndAllSharesStayWithinTheTotal() {
+FairBudget budget = new FairBudget(10);
+FairBudget.Share stalled = budget.addShare(4, 4);
+FairBudget.Share other = budget.addShare(8, 8);
+assertThat(stalled.acquirePermit("a", 4)).isDone();
+CompletableFuture<FairBudget.Permit> waiting = stalled.acquirePermit("b", 1);
+
+FairBudget.Permit estimate = other.acquirePermit("a", 6).resultNow();
+CompletableFuture<FairBudget.Permit> aboveTotal = other.acquirePermit("b", 2);
+assertThat(aboveTotal).isNotDone();
+estimate.resize(4);
+
+assertThat(aboveTotal).isDone();
+assertThat(waiting).isNotDone();
+}
 }

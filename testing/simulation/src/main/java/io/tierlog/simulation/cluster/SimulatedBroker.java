@@ -131,7 +131,6 @@ public final class SimulatedBroker {
                 TinyConfigs.createStorageConfig(DATA_DIRECTORY, shardCount, producerExpiration),
                 TinyConfigs.createTieringConfig(
                         DATA_DIRECTORY, capacityBytes, new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
-                32 << 10,
                 32 << 10);
         try {
             Broker started = Broker.start(

@@ -62,6 +62,7 @@ public final class TinyConfigs {
                         /* pageEntryCount= */ 12),
                 new ColdReadConfig(
                         /* maxRangeBytes= */ 2048,
+                        /* resultMemoryBytes= */ 32 << 10,
                         /* downloadMemoryBytes= */ 16 << 10,
                         /* chunkCacheBytes= */ 32 << 10,
                         /* indexCacheBytes= */ 8 << 10,

@@ -1,0 +1,41 @@
+package io.tierlog.tiering.read;
+import io.netty.buffer.ByteBuf;
+import io.tierlog.tiering.limit.FairBudget;
+
+
+/** The batches of a cold read, which count against the broker's cold read memory until they are taken or discarded. */
+public final class ColdReadResult {
+    private final ByteBuf batches;
+    private final FairBudget.Permit permit;
+
+    public ColdReadResult(ByteBuf batches, FairBudget.Permit permit) {
+        this.batches = batches;
+        this.permit = permit;
+        permit.resize(batches.readableBytes());
+    }
+
+    /** Returns the batches, which this result still owns. */
+    public ByteBuf getBatches() {
+        return batches;
+    }
+
+    /** Releases the memory reservation, and passes the batches to the caller, who releases them. */
+    public ByteBuf takeBatches() {
+        permit.release();
+        return batches;
+    }
+
+    public void discardBatches() {
+        takeBatches().release();
+    }
+
+    /** Returns whether other reads of this tier wait for memory. */
+    public boolean isMemoryContended() {
+        return permit.getShare().getWaitingCount() > 0;
+    }
+
+    /** Returns whether this tier has memory to spare for a read that no fetch awaits yet. */
+    public boolean allowsReadAhead() {
+        return permit.getShare().computeUtilization() < 0.25;
+    }
+}
