@@ -32,3 +32,18 @@ overloaded by other work (load average 40 to 240 on 32 cores), and cold threads 
 
 Live p99 was 17 ms beside the single consumer and 210 ms beside the 500, at a load average above 200. That says nothing about
 the budget, whose effect is measured in [replay-rebuild.md](replay-rebuild.md), with the changes that followed.
+
+## One budget and one queue
+
+**Problem.** A read passed seven limits: three per shard, in arrival order (local, remote, stalled), and four fair ones in tiering (admission,
+downloads, threads, cached copies). The first three cancelled the fairness of the others, and a client got a share for each connection.
+
+- The limit for stalled reads existed because a read kept its memory across retries. Each attempt now reserves its own, so it is gone, with its
+  timers: 1,000 clients that retry at a damaged object delay another read by less than 500 ms of simulated time (`ColdReadTest`).
+- A plain semaphore cannot serve all kinds of work. A store that hangs would take all memory from local reads, and remote reads that hold all
+  memory would wait forever for their downloads. `FairBudget` therefore has shares, whose limits may overlap.
+- A weight is clamped to its share. Otherwise one oversized download needs the whole budget, part of which its own reader holds.
+- Each share keeps its own virtual clock. With a common one, traffic in another share advances the clock, and the order becomes round-robin.
+- Memory and threads stay two things: admitted reads amount to hundreds of MiB, and a look-up must not queue behind them for a thread.
+
+The replay rate was not measured again for this change.

@@ -30,7 +30,7 @@ public record BrokerConfig(
         int shardCount,
         StorageConfig storage,
         TieringConfig tiering,
-        
+
         long fetchBufferBytes) {
 
     /** Returns the production settings for {@code node} within the shares of {@code budget}. */
@@ -57,7 +57,7 @@ public record BrokerConfig(
                         budget,
                         new ScrubConfig(
                                 node.scrub().bytesPerSecond(), node.scrub().interval())),
-                
+
                 // The listener has the remaining quarter, for the encoded fields of unwritten responses.
                 budget.direct().fetchBytes() * 3 / 4);
     }

@@ -1,8 +1,8 @@
 package io.tierlog.broker;
-import io.tierlog.broker.fetch.ReadClient;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.admin.ListedOffset;
+import io.tierlog.broker.fetch.ReadClient;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.LogPosition;
@@ -50,10 +50,10 @@ public interface LogService {
 
     ReadSession openReadSession(ReadClient client);
 
-/** Opens a session for a reader that has its own share of the cold reads. */
-default ReadSession openReadSession(String clientKey) {
-return openReadSession(new ReadClient(clientKey, clientKey));
-}
+    /** Opens a session for a reader that has its own share of the cold reads. */
+    default ReadSession openReadSession(String clientKey) {
+        return openReadSession(new ReadClient(clientKey, clientKey));
+    }
 
     /**
      * Answers ListOffsets; {@code timestamp} is a time or one of the protocol's negative constants. The latest offset

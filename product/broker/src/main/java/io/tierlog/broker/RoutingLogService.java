@@ -1,11 +1,11 @@
 package io.tierlog.broker;
-import io.tierlog.broker.fetch.ReadClient;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.admin.LeaderRequest;
 import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.broker.admin.LogAdministration;
 import io.tierlog.broker.admin.OffsetQueries;
+import io.tierlog.broker.fetch.ReadClient;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.fetch.ShardReads;
 import io.tierlog.broker.fetch.ShardedReadSession;

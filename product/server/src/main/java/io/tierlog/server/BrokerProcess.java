@@ -78,7 +78,8 @@ public final class BrokerProcess implements AutoCloseable {
         SystemEnvironment system =
                 SystemEnvironment.createForNode(config, budget.descriptors().pendingNodeConnections());
         NodeEnvironment environment = system.getEnvironment();
-        ObjectStore store = S3ObjectStore.create(config, environment.metrics(), budget.descriptors().storeConnections());
+        ObjectStore store = S3ObjectStore.create(
+                config, environment.metrics(), budget.descriptors().storeConnections());
         // The threads stop first, so that nothing calls a closed store.
         resources.push(store);
         resources.push(system);

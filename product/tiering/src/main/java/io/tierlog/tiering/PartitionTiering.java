@@ -1,11 +1,10 @@
 package io.tierlog.tiering;
-import io.tierlog.tiering.read.ColdReadResult;
 
-import io.netty.buffer.ByteBuf;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.read.ColdReadResult;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,5 @@
 package io.tierlog.tiering;
-import io.tierlog.tiering.read.ColdReadResult;
 
-import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
@@ -16,6 +14,7 @@ import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.pressure.BacklogAge;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.pressure.WriteThrottle;
+import io.tierlog.tiering.read.ColdReadResult;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.read.PeerReader;
 import io.tierlog.tiering.read.ReplicaReader;

@@ -1,8 +1,8 @@
 package io.tierlog.tiering;
-import io.tierlog.common.config.ProcessBudget;
 
 import static io.tierlog.common.config.ConfigChecks.checkMinimum;
 
+import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
@@ -33,9 +33,9 @@ public record TieringConfig(
     /** Returns the production settings within the shares of {@code budget}. */
     public static TieringConfig createDefault(
             Path dataDirectory, OptionalLong localCapacityBytes, ProcessBudget budget, ScrubConfig scrub) {
-long memoryBytes = budget.direct().tieringBytes();
-// Footers and pages have one cache each, and the inputs of repairs half as much.
-long indexCacheBytes = budget.heap().indexCacheBytes() * 2 / 5;
+        long memoryBytes = budget.direct().tieringBytes();
+        // Footers and pages have one cache each, and the inputs of repairs half as much.
+        long indexCacheBytes = budget.heap().indexCacheBytes() * 2 / 5;
         long uploadMemoryBytes = Math.clamp(memoryBytes * 3 / 16, 16L * MIB, 512L * MIB);
         long downloadMemoryBytes = Math.clamp(memoryBytes / 8, 8L * MIB, 512L * MIB);
         // The remaining sixteenth is for hedged requests and for the buffers of the encoders.
@@ -51,8 +51,9 @@ long indexCacheBytes = budget.heap().indexCacheBytes() * 2 / 5;
                         /* pageEntryCount= */ 2048),
                 new ColdReadConfig(
                         /* maxRangeBytes= */ 4 * MIB,
-/* resultMemoryBytes= */ Math.max(8L * MIB, budget.direct().coldResultBytes()),
-downloadMemoryBytes,
+                        /* resultMemoryBytes= */ Math.max(
+                                8L * MIB, budget.direct().coldResultBytes()),
+                        downloadMemoryBytes,
                         chunkCacheBytes,
                         indexCacheBytes,
                         /* maxReadAheadBytes= */ 96 * MIB),

@@ -1,5 +1,4 @@
 package io.tierlog.tiering;
-import io.tierlog.tiering.read.ColdReadResult;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.tierlog.simulatedio.StoreCall.Operation;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.read.ColdReadConfig;
+import io.tierlog.tiering.read.ColdReadResult;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
 import java.time.Duration;
@@ -38,7 +38,7 @@ class ColdReadTest {
             new ColdReadConfig(
                     /* maxRangeBytes= */ 16 << 10,
                     /* resultMemoryBytes= */ 1280 << 10,
-/* downloadMemoryBytes= */ 512 << 10,
+                    /* downloadMemoryBytes= */ 512 << 10,
                     /* chunkCacheBytes= */ 2560 << 10,
                     /* indexCacheBytes= */ 4 << 20,
                     /* maxReadAheadBytes= */ 384 << 10),
@@ -143,47 +143,64 @@ class ColdReadTest {
     }
 
     @Test
-void servesOtherReadsAtOnceWhileMoreClientsThanFitRetryAtADamagedObject() {
-TieringFixture fixture = createRemoteHistory(2, 1, 3);
-fixture.store.getBucket().truncateObject(fixture.getChain(0).formatSegmentKey(fixture.listEntries(0).getFirst()), 100);
-List<CompletableFuture<ByteBuf>> blockedReads = IntStream.range(0, 1000).mapToObj(client -> fixture.startRead(0, 0, FETCH_BYTES, "client" + client)).toList();
-fixture.simulation.runFor(Duration.ofSeconds(10));
+    void servesOtherReadsAtOnceWhileMoreClientsThanFitRetryAtADamagedObject() {
+        TieringFixture fixture = createRemoteHistory(2, 1, 3);
+        fixture.store
+                .getBucket()
+                .truncateObject(
+                        fixture.getChain(0)
+                                .formatSegmentKey(fixture.listEntries(0).getFirst()),
+                        100);
+        List<CompletableFuture<ByteBuf>> blockedReads = IntStream.range(0, 1000)
+                .mapToObj(client -> fixture.startRead(0, 0, FETCH_BYTES, "client" + client))
+                .toList();
+        fixture.simulation.runFor(Duration.ofSeconds(10));
 
-CompletableFuture<ByteBuf> read = fixture.startRead(1, 0, FETCH_BYTES, "client0");
+        CompletableFuture<ByteBuf> read = fixture.startRead(1, 0, FETCH_BYTES, "client0");
 
-fixture.simulation.runUntil(read::isDone, Duration.ofMillis(500));
-fixture.checkBatches(1, 0, FETCH_BYTES, read.join());
-assertThat(blockedReads).noneMatch(CompletableFuture::isDone);
-}
+        fixture.simulation.runUntil(read::isDone, Duration.ofMillis(500));
+        fixture.checkBatches(1, 0, FETCH_BYTES, read.join());
+        assertThat(blockedReads).noneMatch(CompletableFuture::isDone);
+    }
 
-@Test
-void servesLocalReadsWhileTheStoreHangs() {
-TieringFixture fixture = createRemoteHistory(1, 1, 1000);
-fixture.store.holdCalls(_ -> true);
-for (int client = 0; client < 1000; client++) {
-var _ = fixture.startRead(0, client, FETCH_BYTES, "client" + client);
-}
-fixture.writeSegments(0, 1, 1, 100);
-assertThat(fixture.leader.getMetric("tiering_remote_reads_waiting")).isPositive();
+    @Test
+    void servesLocalReadsWhileTheStoreHangs() {
+        TieringFixture fixture = createRemoteHistory(1, 1, 1000);
+        fixture.store.holdCalls(_ -> true);
+        for (int client = 0; client < 1000; client++) {
+            var _ = fixture.startRead(0, client, FETCH_BYTES, "client" + client);
+        }
+        fixture.writeSegments(0, 1, 1, 100);
+        assertThat(fixture.leader.getMetric("tiering_remote_reads_waiting")).isPositive();
 
-CompletableFuture<ByteBuf> read = fixture.startRead(0, 1000, FETCH_BYTES, "client0");
+        CompletableFuture<ByteBuf> read = fixture.startRead(0, 1000, FETCH_BYTES, "client0");
 
-fixture.simulation.runUntil(read::isDone, Duration.ofMillis(100));
-fixture.checkBatches(0, 1000, FETCH_BYTES, read.join());
-}
+        fixture.simulation.runUntil(read::isDone, Duration.ofMillis(100));
+        fixture.checkBatches(0, 1000, FETCH_BYTES, read.join());
+    }
 
-@Test
-void countsAResultUntilItIsTaken() {
-TieringFixture fixture = createRemoteHistory(1, 1, 1000);
-List<CompletableFuture<ColdReadResult>> reads = IntStream.range(0, 1000).mapToObj(client -> fixture.leader.tieredLogs.getFirst().readBatches(0, 1000, FETCH_BYTES, false, "client" + client)).toList();
-fixture.simulation.runFor(Duration.ofSeconds(10));
+    @Test
+    void countsAResultUntilItIsTaken() {
+        TieringFixture fixture = createRemoteHistory(1, 1, 1000);
+        List<CompletableFuture<ColdReadResult>> reads = IntStream.range(0, 1000)
+                .mapToObj(client -> fixture.leader
+                        .tieredLogs
+                        .getFirst()
+                        .readBatches(0, 1000, FETCH_BYTES, false, "client" + client))
+                .toList();
+        fixture.simulation.runFor(Duration.ofSeconds(10));
 
-assertThat(reads.stream().filter(CompletableFuture::isDone).mapToLong(read -> read.join().getBatches().readableBytes()).sum()).isBetween(600L << 10, 640L << 10);
-reads.forEach(read -> read.thenAccept(ColdReadResult::discardBatches));
-fixture.simulation.runUntil(() -> reads.stream().allMatch(CompletableFuture::isDone));
-}
+        assertThat(reads.stream()
+                        .filter(CompletableFuture::isDone)
+                        .mapToLong(read -> read.join().getBatches().readableBytes())
+                        .sum())
+                .isBetween(600L << 10, 640L << 10);
+        reads.forEach(read -> read.thenAccept(ColdReadResult::discardBatches));
+        fixture.simulation.runUntil(() -> reads.stream().allMatch(CompletableFuture::isDone));
+    }
 
-@Test void keepsRepeatedlyReadChunksDuringAScan() {
+    @Test
+    void keepsRepeatedlyReadChunksDuringAScan() {
         TieringFixture fixture = createRemoteHistory(2, 4, 1000);
         for (int attempt = 0; attempt < 2; attempt++) {
             fixture.simulation.await(fixture.startRead(0, 7, 1, "dashboard"));

@@ -32,7 +32,7 @@ class DiskPressureTest {
                     new ColdReadConfig(
                             /* maxRangeBytes= */ 64 << 10,
                             /* resultMemoryBytes= */ 1 << 20,
-/* downloadMemoryBytes= */ 1 << 20,
+                            /* downloadMemoryBytes= */ 1 << 20,
                             /* chunkCacheBytes= */ 1 << 20,
                             /* indexCacheBytes= */ 1 << 20,
                             /* maxReadAheadBytes= */ 1 << 20),

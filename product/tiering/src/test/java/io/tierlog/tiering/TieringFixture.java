@@ -1,6 +1,4 @@
 package io.tierlog.tiering;
-import io.tierlog.tiering.read.ColdReadResult;
-import io.tierlog.common.io.Futures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
@@ -23,6 +22,7 @@ import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.WalConfig;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.read.ColdReadConfig;
+import io.tierlog.tiering.read.ColdReadResult;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
 import java.io.IOException;
@@ -175,11 +175,13 @@ final class TieringFixture {
     }
 
     CompletableFuture<ByteBuf> startRead(int partition, long offset, int maxBytes, String clientKey) {
-        CompletableFuture<ColdReadResult> read = leader.tieredLogs.get(partition).readBatches(offset, leader.logs.get(partition).getHighWatermark(), maxBytes, false, clientKey);
-CompletableFuture<ByteBuf> batches = new CompletableFuture<>();
-Futures.forwardOutcome(read.thenApply(ColdReadResult::takeBatches), batches);
-batches.whenComplete((_, _) -> read.cancel(false));
-return batches;
+        CompletableFuture<ColdReadResult> read = leader.tieredLogs
+                .get(partition)
+                .readBatches(offset, leader.logs.get(partition).getHighWatermark(), maxBytes, false, clientKey);
+        CompletableFuture<ByteBuf> batches = new CompletableFuture<>();
+        Futures.forwardOutcome(read.thenApply(ColdReadResult::takeBatches), batches);
+        batches.whenComplete((_, _) -> read.cancel(false));
+        return batches;
     }
 
     /** Checks the result of a read at {@code offset}, and returns the offset that follows it. */

@@ -1,10 +1,10 @@
 package io.tierlog.benchmark.catalog;
-import io.tierlog.common.config.ProcessBudget;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
@@ -71,7 +71,11 @@ final class SyntheticCatalog {
     SyntheticCatalog(CatalogOptions options, Path bucketDirectory) {
         this.options = options;
         this.bucketDirectory = bucketDirectory;
-        this.tiering = TieringConfig.createDefault(bucketDirectory, OptionalLong.empty(), ProcessBudget.divideLimits(1L << 30, 1L << 30, 4096, 1), ScrubConfig.DISABLED);
+        this.tiering = TieringConfig.createDefault(
+                bucketDirectory,
+                OptionalLong.empty(),
+                ProcessBudget.divideLimits(1L << 30, 1L << 30, 4096, 1),
+                ScrubConfig.DISABLED);
     }
 
     /** Writes the objects, and returns the image of a cluster that was stopped with everything uploaded. */

@@ -1,18 +1,16 @@
 package io.tierlog.broker.fetch;
-import io.tierlog.tiering.read.ColdReadResult;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.tiering.read.ColdReadResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +23,18 @@ final class PendingColdReads {
     /** A read that no fetch has waited for during this time is dropped. */
     private static final int EXPIRY_TICKS = 30;
 
-    
-
     /** A result of about this size counts as full even if the client accepts more. */
     private static final int FULL_RESULT_BYTES = 1 << 20;
 
     private record Key(ReadClient client, PartitionId partitionId, long offset) {}
 
     private final EventLoop loop;
-    
+
     private final Map<Key, Read> reads = new LinkedHashMap<>();
 
     PendingColdReads(EventLoop loop) {
-this.loop = loop;
-}
+        this.loop = loop;
+    }
 
     /** Returns the client's read at {@code offset}, and starts one for up to {@code maxBytes} if there is none. */
     Read getRead(ReadClient client, ServedPartition partition, long offset, int maxBytes) {
@@ -46,10 +42,10 @@ this.loop = loop;
         Read read = reads.get(key);
         if (read == null) {
             Read newRead = new Read(key, partition, maxBytes);
-reads.put(key, newRead);
-loop.handleCompletion(newRead.future, newRead::completeRead, _ -> newRead.removeRead());
-return newRead;
-}
+            reads.put(key, newRead);
+            loop.handleCompletion(newRead.future, newRead::completeRead, _ -> newRead.removeRead());
+            return newRead;
+        }
         read.idleTicks = 0;
         return read;
     }
@@ -60,44 +56,47 @@ return newRead;
         }
     }
 
+    /** One read, from its request until a fetch takes its batches. */
+    final class Read {
+        private final Key key;
+        private final ServedPartition partition;
+        private final int maxBytes;
+        private final CompletableFuture<ColdReadResult> future;
+        private final List<PartitionFetcher> waitingFetchers = new ArrayList<>(1);
+        private @Nullable ColdReadResult result;
+        private int idleTicks;
+        private boolean removed;
 
-/** One read, from its request until a fetch takes its batches. */
-final class Read {
-    private final Key key;
-    private final ServedPartition partition;
-    private final int maxBytes;
-    private final CompletableFuture<ColdReadResult> future;
-    private final List<PartitionFetcher> waitingFetchers = new ArrayList<>(1);
-    private @Nullable ColdReadResult result;
-    private int idleTicks;
-    private boolean removed;
-
-    private Read(Key key, ServedPartition partition, int maxBytes) {
-        this.key = key; this.partition = partition; this.maxBytes = maxBytes;
-        this.future = partition.getRecords().readBatches(key.offset(), maxBytes, key.client().shareKey());
-    }
-
-    /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
-    int getSizeBytes(int limitBytes) {
-        return result == null ? 0 : RecordBatches.findPrefixBytes(result.getBatches(), limitBytes);
-    }
-
-    /**
-     * Ends a completed read and returns its first {@code sizeBytes}, which the caller releases. It may start to read
-     * the following {@code nextMaxBytes}.
-     */
-    ByteBuf takeBatches(int sizeBytes, int nextMaxBytes) {
-        ColdReadResult taken = Objects.requireNonNull(result);
-        result = null;
-        removeRead();
-        ByteBuf batches = taken.takeBatches();
-        batches.writerIndex(batches.readerIndex() + sizeBytes);
-        // After a short result, the consumer made a look-up or the store is the limit.
-        if (sizeBytes > Math.min(maxBytes, FULL_RESULT_BYTES) / 2 && taken.allowsReadAhead()) {
-            startNextRead(batches, nextMaxBytes);
+        private Read(Key key, ServedPartition partition, int maxBytes) {
+            this.key = key;
+            this.partition = partition;
+            this.maxBytes = maxBytes;
+            this.future = partition
+                    .getRecords()
+                    .readBatches(key.offset(), maxBytes, key.client().shareKey());
         }
-        return batches;
-    }
+
+        /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
+        int getSizeBytes(int limitBytes) {
+            return result == null ? 0 : RecordBatches.findPrefixBytes(result.getBatches(), limitBytes);
+        }
+
+        /**
+         * Ends a completed read and returns its first {@code sizeBytes}, which the caller releases. It may start to read
+         * the following {@code nextMaxBytes}.
+         */
+        ByteBuf takeBatches(int sizeBytes, int nextMaxBytes) {
+            ColdReadResult taken = Objects.requireNonNull(result);
+            result = null;
+            removeRead();
+            ByteBuf batches = taken.takeBatches();
+            batches.writerIndex(batches.readerIndex() + sizeBytes);
+            // After a short result, the consumer made a look-up or the store is the limit.
+            if (sizeBytes > Math.min(maxBytes, FULL_RESULT_BYTES) / 2 && taken.allowsReadAhead()) {
+                startNextRead(batches, nextMaxBytes);
+            }
+            return batches;
+        }
 
         /** Reads what follows {@code takenBatches} while the client receives them, so that its next fetch need not wait. */
         private void startNextRead(ByteBuf takenBatches, int nextMaxBytes) {
@@ -117,39 +116,40 @@ final class Read {
             }
         }
 
+        private void completeRead(ColdReadResult newResult) {
+            if (removed) {
+                newResult.discardBatches();
+                return;
+            }
+            result = newResult;
+            idleTicks = 0;
+            notifyFetchers();
+        }
 
-    private void completeRead(ColdReadResult newResult) {
-        if (removed) {
-            newResult.discardBatches();
-            return;
+        private void onTick() {
+            boolean awaited = result == null
+                    && !partition.isDeleted()
+                    && waitingFetchers.stream().anyMatch(fetcher -> fetcher.isReadingAt(key.offset()));
+            // A result that blocks other reads is kept only briefly; reading it again is cheap, as it is cached.
+            int expiryTicks = result != null && result.isMemoryContended() ? EXPIRY_TICKS / 10 : EXPIRY_TICKS;
+            if (!awaited && ++idleTicks >= expiryTicks) {
+                removeRead();
+            }
         }
-        result = newResult;
-        idleTicks = 0;
-        notifyFetchers();
-    }
 
-    private void onTick() {
-        boolean awaited = result == null && !partition.isDeleted() && waitingFetchers.stream().anyMatch(fetcher -> fetcher.isReadingAt(key.offset()));
-        // A result that blocks other reads is kept only briefly; reading it again is cheap, as it is cached.
-        int expiryTicks = result != null && result.isMemoryContended() ? EXPIRY_TICKS / 10 : EXPIRY_TICKS;
-        if (!awaited && ++idleTicks >= expiryTicks) {
-            removeRead();
+        private void removeRead() {
+            if (removed) {
+                return;
+            }
+            removed = true;
+            reads.remove(key);
+            future.cancel(false);
+            if (result != null) {
+                result.discardBatches();
+                result = null;
+            }
+            notifyFetchers();
         }
-    }
-
-    private void removeRead() {
-        if (removed) {
-            return;
-        }
-        removed = true;
-        reads.remove(key);
-        future.cancel(false);
-        if (result != null) {
-            result.discardBatches();
-            result = null;
-        }
-        notifyFetchers();
-    }
 
         private void notifyFetchers() {
             waitingFetchers.forEach(PartitionFetcher::markChanged);

@@ -1,6 +1,5 @@
 package io.tierlog.broker.fetch;
 
-
 /**
  * The consumer behind a read session.
  *

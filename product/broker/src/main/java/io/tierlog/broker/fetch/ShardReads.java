@@ -11,12 +11,7 @@ public final class ShardReads {
     private final ResponseBuffers buffers;
     private final PendingColdReads coldReads;
 
-    
-    public ShardReads(
-            PartitionLookup partitions,
-            EventLoop loop,
-            ByteBufAllocator allocator,
-            FetchMemory memory) {
+    public ShardReads(PartitionLookup partitions, EventLoop loop, ByteBufAllocator allocator, FetchMemory memory) {
         this.partitions = partitions;
         this.loop = loop;
         this.buffers = new ResponseBuffers(memory, loop, allocator);

@@ -55,8 +55,7 @@ public final class ShardedReadSession implements ReadSession {
         this.clock = clock;
         this.random = random;
         this.pacing = pacing;
-        this.shards =
-                links.stream().map(link -> new ShardHandle(link, client)).toList();
+        this.shards = links.stream().map(link -> new ShardHandle(link, client)).toList();
         this.nextRoundNanos = clock.getMonotonicNanos();
     }
 
@@ -262,8 +261,7 @@ public final class ShardedReadSession implements ReadSession {
         ShardHandle(ShardLink<ShardReads> link, ReadClient client) {
             this.link = link;
             this.partitionSet = link.owner()
-                    .createPartitionSet(
-                            client, () -> link.responses().postTask(ShardedReadSession.this::requestRound));
+                    .createPartitionSet(client, () -> link.responses().postTask(ShardedReadSession.this::requestRound));
         }
 
         void startRound(ShardFetchResult result) {

@@ -1,13 +1,12 @@
 package io.tierlog.broker.partition;
-import io.tierlog.tiering.read.ColdReadResult;
 
-import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.PartitionTiering;
+import io.tierlog.tiering.read.ColdReadResult;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

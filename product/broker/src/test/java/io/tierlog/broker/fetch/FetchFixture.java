@@ -46,7 +46,12 @@ abstract class FetchFixture implements PartitionLookup {
 
     ReadSession openSession(long offset, List<FakePartition> readPartitions) {
         ReadSession session = new ShardedReadSession(
-                environment.clock(), environment.random(), new Pacing(), loop, links, new ReadClient("connection-" + sessionCount++, "client"));
+                environment.clock(),
+                environment.random(),
+                new Pacing(),
+                loop,
+                links,
+                new ReadClient("connection-" + sessionCount++, "client"));
         readPartitions.forEach(read -> session.updatePartition(read.served.getPartitionId(), offset, -1, -1, 1 << 20));
         return session;
     }

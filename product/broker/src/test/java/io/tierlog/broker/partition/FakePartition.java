@@ -1,6 +1,4 @@
 package io.tierlog.broker.partition;
-import io.tierlog.tiering.limit.FairBudget;
-import io.tierlog.tiering.read.ColdReadResult;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,6 +13,8 @@ import io.tierlog.metadata.TopicConfig;
 import io.tierlog.replication.leader.Leadership;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.limit.FairBudget;
+import io.tierlog.tiering.read.ColdReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -139,9 +139,11 @@ public final class FakePartition implements ReadablePartition, Leadership {
 
     @Override
     public CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, String clientKey) {
-coldReads.add(new CompletableFuture<>());
-FairBudget.Permit permit = FairBudget.createUndivided(8 << 20, 8 << 20).acquirePermit(clientKey, maxBytes).join();
-return coldReads.getLast().thenApply(batches -> new ColdReadResult(batches, permit));
+        coldReads.add(new CompletableFuture<>());
+        FairBudget.Permit permit = FairBudget.createUndivided(8 << 20, 8 << 20)
+                .acquirePermit(clientKey, maxBytes)
+                .join();
+        return coldReads.getLast().thenApply(batches -> new ColdReadResult(batches, permit));
     }
 
     @Override

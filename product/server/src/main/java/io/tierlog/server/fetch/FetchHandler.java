@@ -1,6 +1,6 @@
 package io.tierlog.server.fetch;
-import io.tierlog.broker.fetch.ReadClient;
 
+import io.tierlog.broker.fetch.ReadClient;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -120,8 +120,10 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         }
         lastSessionId = lastSessionId % Integer.MAX_VALUE + 1;
         // A client gets no larger share of the cold reads by opening more connections.
-String shareKey = connection.getSession().requireUserName() + "\n" + context.header().clientId();
-ReadSession reader = services.getLogService().openReadSession(new ReadClient(connection.getRemoteAddress().toString(), shareKey));
+        String shareKey = connection.getSession().requireUserName() + "\n"
+                + context.header().clientId();
+        ReadSession reader = services.getLogService()
+                .openReadSession(new ReadClient(connection.getRemoteAddress().toString(), shareKey));
         FetchSession session = new FetchSession(
                 lastSessionId, usesTopicIds(context), reader, change -> trackedPartitionCount += change);
         connection.replaceShardState(session);

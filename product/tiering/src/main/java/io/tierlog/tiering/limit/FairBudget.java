@@ -1,12 +1,12 @@
 package io.tierlog.tiering.limit;
-import java.util.List;
-import java.util.ArrayList;
 
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +28,9 @@ public final class FairBudget {
         private long weight;
 
         private Permit(Share share, Owner owner, long weight) {
-            this.share = share; this.owner = owner; this.weight = weight;
+            this.share = share;
+            this.owner = owner;
+            this.weight = weight;
         }
 
         public Share getShare() {
@@ -58,13 +60,15 @@ public final class FairBudget {
         private final long capacity;
         private final long ownerCapacity;
         private final Map<Object, Owner> owners = new HashMap<>();
-        private final TreeSet<Owner> eligibleOwners = new TreeSet<>(Comparator.<Owner>comparingLong(owner -> owner.virtualTime).thenComparingLong(owner -> owner.sequence));
+        private final TreeSet<Owner> eligibleOwners = new TreeSet<>(
+                Comparator.<Owner>comparingLong(owner -> owner.virtualTime).thenComparingLong(owner -> owner.sequence));
         private long heldWeight;
         private long virtualTime;
         private int waitingCount;
 
         private Share(long capacity, long ownerCapacity) {
-            this.capacity = capacity; this.ownerCapacity = ownerCapacity;
+            this.capacity = capacity;
+            this.ownerCapacity = ownerCapacity;
         }
 
         /** Returns a future that completes, on any thread, when {@code weight} is granted. It must not be cancelled. */
@@ -81,8 +85,10 @@ public final class FairBudget {
         }
 
         /** Starts {@code operation} on {@code loop} when {@code weight} is granted, and holds it until the outcome. */
-        public <T> CompletableFuture<T> runWithPermit(EventLoop loop, Object ownerKey, long weight, Supplier<CompletableFuture<T>> operation) {
-            return acquirePermit(ownerKey, weight).thenCompose(permit -> Futures.startOn(loop, operation).whenComplete((_, _) -> permit.release()));
+        public <T> CompletableFuture<T> runWithPermit(
+                EventLoop loop, Object ownerKey, long weight, Supplier<CompletableFuture<T>> operation) {
+            return acquirePermit(ownerKey, weight)
+                    .thenCompose(permit -> Futures.startOn(loop, operation).whenComplete((_, _) -> permit.release()));
         }
 
         public int getWaitingCount() {
@@ -100,7 +106,9 @@ public final class FairBudget {
 
         /** Returns the next request if it fits into this share. */
         private @Nullable Request findNextRequest() {
-            Request request = eligibleOwners.isEmpty() ? null : eligibleOwners.first().requests.getFirst();
+            Request request = eligibleOwners.isEmpty()
+                    ? null
+                    : eligibleOwners.first().requests.getFirst();
             return request != null && heldWeight + request.weight() <= capacity ? request : null;
         }
 
@@ -126,7 +134,8 @@ public final class FairBudget {
                 if (owner.heldWeight == 0) {
                     owners.remove(owner.key);
                 }
-            } else if ((owner.heldWeight == 0 || owner.heldWeight + next.weight() <= ownerCapacity) && !eligibleOwners.contains(owner)) {
+            } else if ((owner.heldWeight == 0 || owner.heldWeight + next.weight() <= ownerCapacity)
+                    && !eligibleOwners.contains(owner)) {
                 // The virtual finish time of the next request. An owner earns no credit while it does not wait.
                 owner.virtualTime = Math.max(owner.virtualTime, virtualTime) + next.weight();
                 eligibleOwners.add(owner);
@@ -144,7 +153,8 @@ public final class FairBudget {
         long virtualTime;
 
         Owner(Object key, long sequence) {
-            this.key = key; this.sequence = sequence;
+            this.key = key;
+            this.sequence = sequence;
         }
     }
 

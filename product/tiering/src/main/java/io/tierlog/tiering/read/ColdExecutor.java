@@ -41,7 +41,7 @@ final class ColdExecutor {
     private final BooleanSupplier hasUploadPriority;
     private final Worker worker;
     private final FairBudget.Share threadShare;
-private final FairBudget.Share loopShare;
+    private final FairBudget.Share loopShare;
     private final List<EventLoop> shardLoops = new ArrayList<>();
     private volatile double bytesPerSecond = MAX_BYTES_PER_SECOND;
     private DecayingRate deliveryRate;
@@ -66,8 +66,8 @@ private final FairBudget.Share loopShare;
         this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
         long capacityBytes = (long) threadCount * maxRangeBytes;
         FairBudget queue = new FairBudget(capacityBytes + maxRangeBytes);
-this.threadShare = queue.addShare(capacityBytes, capacityBytes);
-this.loopShare = queue.addShare(maxRangeBytes, maxRangeBytes);
+        this.threadShare = queue.addShare(capacityBytes, capacityBytes);
+        this.loopShare = queue.addShare(maxRangeBytes, maxRangeBytes);
         this.deliveredUntilNanos = clock.getMonotonicNanos();
         this.deliveryRate = new DecayingRate(0, deliveredUntilNanos);
         this.nextProbeNanos = deliveredUntilNanos;
@@ -114,7 +114,8 @@ this.loopShare = queue.addShare(maxRangeBytes, maxRangeBytes);
     private <T> CompletableFuture<T> runTask(
             Owner owner, long sizeBytes, Callable<T> task, ToLongFunction<T> getDeliveredBytes) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        threadShare.acquirePermit(owner, computeWeight(sizeBytes))
+        threadShare
+                .acquirePermit(owner, computeWeight(sizeBytes))
                 .thenAccept(permit -> loop.handleCompletion(
                         worker.submit(task),
                         value -> {

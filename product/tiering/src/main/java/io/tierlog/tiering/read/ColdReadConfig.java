@@ -6,7 +6,7 @@ import static io.tierlog.common.config.ConfigChecks.checkMinimum;
  * The sizes of one broker's cold reads.
  *
  * @param maxRangeBytes the most uncompressed bytes that one GET covers, unless a single chunk is larger
-  * @param resultMemoryBytes the consumers' reads that are in progress or await a fetch
+ * @param resultMemoryBytes the consumers' reads that are in progress or await a fetch
  * @param downloadMemoryBytes the GET responses that may be in flight
  * @param chunkCacheBytes the off-heap cache of downloaded chunks
  * @param indexCacheBytes the size of each of the on-heap caches of footers and of manifest pages
@@ -14,13 +14,14 @@ import static io.tierlog.common.config.ConfigChecks.checkMinimum;
  */
 public record ColdReadConfig(
         int maxRangeBytes,
-        long resultMemoryBytes, long downloadMemoryBytes,
+        long resultMemoryBytes,
+        long downloadMemoryBytes,
         long chunkCacheBytes,
         long indexCacheBytes,
         long maxReadAheadBytes) {
     public ColdReadConfig {
         checkMinimum("resultMemoryBytes", resultMemoryBytes, 2L * maxRangeBytes);
-checkMinimum("downloadMemoryBytes", downloadMemoryBytes, maxRangeBytes);
+        checkMinimum("downloadMemoryBytes", downloadMemoryBytes, maxRangeBytes);
         checkMinimum("chunkCacheBytes", chunkCacheBytes, maxRangeBytes);
         checkMinimum("indexCacheBytes", indexCacheBytes, 1);
         checkMinimum("maxReadAheadBytes", maxReadAheadBytes, 0);

@@ -1,7 +1,7 @@
 package io.tierlog.tiering.read;
+
 import io.netty.buffer.ByteBuf;
 import io.tierlog.tiering.limit.FairBudget;
-
 
 /** The batches of a cold read, which count against the broker's cold read memory until they are taken or discarded. */
 public final class ColdReadResult {

@@ -1,6 +1,4 @@
 package io.tierlog.tiering.read;
-import java.util.concurrent.CancellationException;
-import io.tierlog.tiering.limit.FairBudget;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
@@ -14,9 +12,11 @@ import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.limit.FairBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -35,7 +35,7 @@ public final class ColdReads {
     private final BlockCodec codec;
     private final EventLoop loop;
     private final ColdReadMemory memory;
-private final ColdExecutor executor;
+    private final ColdExecutor executor;
     private final Downloader downloader;
     private final RemoteCatalog catalog;
     private final ChunkLoader loader;
@@ -57,14 +57,15 @@ private final ColdExecutor executor;
         this.codec = codec;
         this.loop = loop;
         this.memory = ColdReadMemory.create(config, environment.metrics());
-this.executor = new ColdExecutor(
+        this.executor = new ColdExecutor(
                 environment.clock(),
                 environment.threads(),
                 environment.metrics(),
                 config.maxRangeBytes(),
                 loop,
                 hasUploadPriority);
-        this.downloader = new Downloader(environment, config, chunkBytes, store, health, loop, executor, memory.downloads());
+        this.downloader =
+                new Downloader(environment, config, chunkBytes, store, health, loop, executor, memory.downloads());
         this.catalog = new RemoteCatalog(downloader, config.indexCacheBytes());
         this.loader = new ChunkLoader(environment.clock(), environment.metrics(), config, codec, loop, downloader);
         this.reader = new RemoteReader(environment, config, chunkBytes, loop, executor, catalog, loader);
@@ -110,11 +111,13 @@ this.executor = new ColdExecutor(
     }
 
     /** Reserves the memory for one attempt of a consumer's read. A remote one retains at least a whole chunk. */
-CompletableFuture<FairBudget.Permit> reserveResult(String clientKey, boolean local, int maxBytes) {
-return local ? memory.localResults().acquirePermit(clientKey, maxBytes) : memory.remoteResults().acquirePermit(clientKey, Math.max(maxBytes, chunkBytes));
-}
+    CompletableFuture<FairBudget.Permit> reserveResult(String clientKey, boolean local, int maxBytes) {
+        return local
+                ? memory.localResults().acquirePermit(clientKey, maxBytes)
+                : memory.remoteResults().acquirePermit(clientKey, Math.max(maxBytes, chunkBytes));
+    }
 
-CompletableFuture<ByteBuf> readRemoteBatches(RemoteReadRequest read) {
+    CompletableFuture<ByteBuf> readRemoteBatches(RemoteReadRequest read) {
         return reader.readBatches(read);
     }
 
@@ -140,7 +143,15 @@ CompletableFuture<ByteBuf> readRemoteBatches(RemoteReadRequest read) {
             OffsetRange range,
             BooleanSupplier isAbandoned,
             Function<RemoteTimestampSearch, CompletableFuture<T>> search) {
-        return memory.remoteResults().runWithPermit(loop, RemoteTimestampSearch.CLIENT_KEY, chunkBytes, () -> isAbandoned.getAsBoolean() ? CompletableFuture.<T>failedFuture(new CancellationException("The search was abandoned")) : search.apply(new RemoteTimestampSearch(executor, catalog, loader, chain, range)));
+        return memory.remoteResults()
+                .runWithPermit(
+                        loop,
+                        RemoteTimestampSearch.CLIENT_KEY,
+                        chunkBytes,
+                        () -> isAbandoned.getAsBoolean()
+                                ? CompletableFuture.<T>failedFuture(
+                                        new CancellationException("The search was abandoned"))
+                                : search.apply(new RemoteTimestampSearch(executor, catalog, loader, chain, range)));
     }
 
     /** Returns the producer state at the end of the segment that contains {@code offset}. */

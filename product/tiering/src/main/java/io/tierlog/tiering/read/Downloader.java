@@ -46,7 +46,8 @@ final class Downloader {
             ObjectStore store,
             StoreHealth health,
             EventLoop loop,
-            ColdExecutor executor, FairBudget.Share budget) {
+            ColdExecutor executor,
+            FairBudget.Share budget) {
         this.config = config;
         this.chunkBytes = chunkBytes;
         this.store = store;
@@ -61,7 +62,6 @@ final class Downloader {
         this.downloadedBytes =
                 metrics.createCounter("tiering_downloaded_bytes_total", "Bytes received from the store.");
         this.requestCount = metrics.createCounter("tiering_get_requests_total", "GET requests of cold reads.");
-        
     }
 
     <T> CompletableFuture<T> downloadRange(

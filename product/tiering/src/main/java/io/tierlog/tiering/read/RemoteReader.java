@@ -9,27 +9,21 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.objectformat.SegmentFooter;
-import io.tierlog.tiering.limit.FairBudget;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves batches from downloaded chunks. Owned by the tiering event loop. */
 final class RemoteReader {
     private final ByteBufAllocator allocator;
-    
+
     private final EventLoop loop;
     private final ColdExecutor executor;
     private final RemoteCatalog catalog;
     private final ChunkLoader loader;
     private final ReadAhead readAhead;
-
-    
 
     private final LongAdder deliveredBytes;
 
@@ -42,24 +36,22 @@ final class RemoteReader {
             RemoteCatalog catalog,
             ChunkLoader loader) {
         this.allocator = environment.allocator();
-        
+
         this.loop = loop;
         this.executor = executor;
         this.catalog = catalog;
         this.loader = loader;
         this.readAhead = new ReadAhead(environment.clock(), config, chunkBytes, catalog, loader);
-        
+
         Metrics metrics = environment.metrics();
         this.deliveredBytes =
                 metrics.createCounter("tiering_remote_read_bytes_total", "Batch bytes served from the store.");
-        
     }
-
-    
 
     /** Returns batches of one segment. Thread-safe. */
     CompletableFuture<ByteBuf> readBatches(RemoteReadRequest read) {
-        return Futures.startOn(loop,
+        return Futures.startOn(
+                loop,
                 () -> catalog.findFooter(read.chain(), read.offset(), read.clientKey())
                         .thenCompose(footer -> readSegment(read, footer))
                         // One damaged chunk fails a whole GET, but must not hide the intact chunks before it.

@@ -1,5 +1,4 @@
 package io.tierlog.tiering.read;
-import org.jspecify.annotations.Nullable;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
@@ -25,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,15 +58,30 @@ public final class ReplicaReader {
         int boundedMaxBytes = Math.min(maxBytes, coldReads.getMaxReadBytes());
         return retryRead(
                 isAbandoned -> {
-boolean local = findLocalSegment(offset, remoteOnly) != null;
-return coldReads.reserveResult(clientKey, local, boundedMaxBytes).thenCompose(permit -> Futures.startOn(replica.getEventLoop(),
-() -> isAbandoned.getAsBoolean() || local != (findLocalSegment(offset, remoteOnly) != null) ? CompletableFuture.<ByteBuf>failedFuture(new CancellationException("The read was abandoned, or its tier has changed")) : attemptRead(offset, limitOffset, boundedMaxBytes, remoteOnly, clientKey, isAbandoned))
-.whenComplete((_, error) -> {
-if (error != null) {
-permit.release();
-}
-}).thenApply(batches -> new ColdReadResult(batches, permit)));
-}, ColdReadResult::discardBatches);
+                    boolean local = findLocalSegment(offset, remoteOnly) != null;
+                    return coldReads
+                            .reserveResult(clientKey, local, boundedMaxBytes)
+                            .thenCompose(permit -> Futures.startOn(
+                                            replica.getEventLoop(),
+                                            () -> isAbandoned.getAsBoolean()
+                                                            || local != (findLocalSegment(offset, remoteOnly) != null)
+                                                    ? CompletableFuture.<ByteBuf>failedFuture(new CancellationException(
+                                                            "The read was abandoned, or its tier has changed"))
+                                                    : attemptRead(
+                                                            offset,
+                                                            limitOffset,
+                                                            boundedMaxBytes,
+                                                            remoteOnly,
+                                                            clientKey,
+                                                            isAbandoned))
+                                    .whenComplete((_, error) -> {
+                                        if (error != null) {
+                                            permit.release();
+                                        }
+                                    })
+                                    .thenApply(batches -> new ColdReadResult(batches, permit)));
+                },
+                ColdReadResult::discardBatches);
     }
 
     /** Implements {@code PartitionTiering.findTimestamp}. */
@@ -117,7 +132,7 @@ permit.release();
         LocalLog log = replica.getLog();
         RemoteLog remoteLog = replica.getRemoteLog();
         LocalSegment segment = findLocalSegment(offset, remoteOnly);
-if (segment != null) {
+        if (segment != null) {
             return log.openSegment(segment, offset + 1)
                     .thenCompose(reader -> coldReads.readLocalBatches(
                             clientKey, maxBytes, () -> reader.readBatches(offset, limitOffset, maxBytes)));
@@ -138,7 +153,9 @@ if (segment != null) {
         if (failure != null && failure.current()) {
             return readFromPeers(read).exceptionallyCompose(_ -> coldReads.readRemoteBatches(read));
         }
-        return coldReads.readRemoteBatches(read).exceptionallyCompose(error -> Futures.startOn(replica.getEventLoop(), () -> readFromPeers(read))
+        return coldReads
+                .readRemoteBatches(read)
+                .exceptionallyCompose(error -> Futures.startOn(replica.getEventLoop(), () -> readFromPeers(read))
                         .exceptionallyCompose(_ -> CompletableFuture.failedFuture(error)));
     }
 
@@ -163,12 +180,13 @@ if (segment != null) {
     }
 
     /** A damaged file is still tried while it is the only copy, because most of its batches may be intact. */
-private @Nullable LocalSegment findLocalSegment(long offset, boolean remoteOnly) {
-LocalSegment segment = remoteOnly || replica.isClosed() ? null : replica.getLog().findSegment(offset);
-return segment == null || (segment.isDamaged() && isInChain(replica.getRemoteLog(), offset)) ? null : segment;
-}
+    private @Nullable LocalSegment findLocalSegment(long offset, boolean remoteOnly) {
+        LocalSegment segment =
+                remoteOnly || replica.isClosed() ? null : replica.getLog().findSegment(offset);
+        return segment == null || (segment.isDamaged() && isInChain(replica.getRemoteLog(), offset)) ? null : segment;
+    }
 
-private static boolean isInChain(RemoteLog remoteLog, long offset) {
+    private static boolean isInChain(RemoteLog remoteLog, long offset) {
         return remoteLog.logStartOffset() <= offset && offset < remoteLog.endOffset();
     }
 

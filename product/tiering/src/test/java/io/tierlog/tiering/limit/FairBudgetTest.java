@@ -55,20 +55,20 @@ class FairBudgetTest {
         assertThat(oversized).isDone();
     }
 
-@Test
-void fullShareBlocksNoOtherAndAllSharesStayWithinTheTotal() {
-FairBudget budget = new FairBudget(10);
-FairBudget.Share stalled = budget.addShare(4, 4);
-FairBudget.Share other = budget.addShare(8, 8);
-assertThat(stalled.acquirePermit("a", 4)).isDone();
-CompletableFuture<FairBudget.Permit> waiting = stalled.acquirePermit("b", 1);
+    @Test
+    void fullShareBlocksNoOtherAndAllSharesStayWithinTheTotal() {
+        FairBudget budget = new FairBudget(10);
+        FairBudget.Share stalled = budget.addShare(4, 4);
+        FairBudget.Share other = budget.addShare(8, 8);
+        assertThat(stalled.acquirePermit("a", 4)).isDone();
+        CompletableFuture<FairBudget.Permit> waiting = stalled.acquirePermit("b", 1);
 
-FairBudget.Permit estimate = other.acquirePermit("a", 6).resultNow();
-CompletableFuture<FairBudget.Permit> aboveTotal = other.acquirePermit("b", 2);
-assertThat(aboveTotal).isNotDone();
-estimate.resize(4);
+        FairBudget.Permit estimate = other.acquirePermit("a", 6).resultNow();
+        CompletableFuture<FairBudget.Permit> aboveTotal = other.acquirePermit("b", 2);
+        assertThat(aboveTotal).isNotDone();
+        estimate.resize(4);
 
-assertThat(aboveTotal).isDone();
-assertThat(waiting).isNotDone();
-}
+        assertThat(aboveTotal).isDone();
+        assertThat(waiting).isNotDone();
+    }
 }
