@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,12 +43,15 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Devices on slow links that all connect at the same moment, log in and upload a backlog to a topic of their own. It can
  * run beside any {@link LoadGenerator}. Each device has a virtual thread; the methods are called by one other thread.
  */
 public final class DeviceFleet implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DeviceFleet.class);
     private static final int PARTITION_COUNT = 48;
     private static final int PRODUCE_VERSION = 9;
     private static final int PRODUCE_TIMEOUT_MS = 30_000;
@@ -152,6 +156,10 @@ public final class DeviceFleet implements AutoCloseable {
         readTopic();
         double lastSeconds = seconds[seconds.length - 1];
         int endSecond = startSecond + (int) Math.ceil(lastSeconds);
+        List<Double> percentilesMs = timeline.getLatencies(startSecond, endSecond, 1).stream()
+                .map(Latency::p99Ms)
+                .toList();
+        LOG.info("The live p99 in ms, for each second of the uploads: {}", percentilesMs);
         Map<String, Double> metrics = new LinkedHashMap<>();
         metrics.put("last device s", lastSeconds);
         metrics.put("median device s", seconds[seconds.length / 2]);
@@ -159,12 +167,7 @@ public final class DeviceFleet implements AutoCloseable {
         metrics.put(
                 "p99 during uploads",
                 timeline.getLatency(startSecond, endSecond).p99Ms());
-        metrics.put(
-                "worst 1 s p99",
-                timeline.getLatencies(startSecond, endSecond, 1).stream()
-                        .mapToDouble(Latency::p99Ms)
-                        .max()
-                        .orElseThrow());
+        metrics.put("worst 1 s p99", Collections.max(percentilesMs));
         return metrics;
     }
 

@@ -112,6 +112,11 @@ final class ControllerLink implements ConnectionHandler {
     }
 
     @Override
+    public void onPartialFrame() {
+        silentTickCount = 0;
+    }
+
+    @Override
     public void onFrame(ByteBuf frame) {
         silentTickCount = 0;
         if (status != null && frame.equals(statusFrame)) {

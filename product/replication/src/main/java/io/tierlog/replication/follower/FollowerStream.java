@@ -128,6 +128,11 @@ final class FollowerStream implements ConnectionHandler {
     }
 
     @Override
+    public void onPartialFrame() {
+        ticksSinceReceive = 0;
+    }
+
+    @Override
     public void onFrame(ByteBuf received) {
         ticksSinceReceive = 0;
         try {

@@ -127,6 +127,11 @@ public final class PeerReads {
         }
 
         @Override
+        public void onPartialFrame() {
+            restartTimer();
+        }
+
+        @Override
         public void onFrame(ByteBuf response) {
             Request request = requests.poll();
             if (request == null) {
@@ -156,9 +161,13 @@ public final class PeerReads {
             }
         }
 
-        private void sendNextRequest() {
+        private void restartTimer() {
             timer.cancel();
             timer = loop.schedule(requests.isEmpty() ? IDLE_TIMEOUT : RESPONSE_TIMEOUT, this::onClosed);
+        }
+
+        private void sendNextRequest() {
+            restartTimer();
             if (!requests.isEmpty()) {
                 Read read = requests.getFirst().read();
                 connection.send(RepairSource.createRequest(

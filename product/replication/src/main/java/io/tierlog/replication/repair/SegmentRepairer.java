@@ -135,6 +135,14 @@ public final class SegmentRepairer {
         }
 
         @Override
+        public void onPartialFrame() {
+            if (responseTimer != null) {
+                responseTimer.cancel();
+                responseTimer = loop.schedule(RESPONSE_TIMEOUT, this::onClosed);
+            }
+        }
+
+        @Override
         public void onFrame(ByteBuf response) {
             if (responseTimer == null || stopped || !response.isReadable() || !response.readBoolean()) {
                 onClosed();

@@ -114,6 +114,13 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (partialFrame != null && handler != null) {
+            loop.runTask(handler::onPartialFrame);
+        }
+    }
+
+    @Override
     public void channelInactive(ChannelHandlerContext context) {
         failConnection();
     }

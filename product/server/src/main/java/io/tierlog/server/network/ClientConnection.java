@@ -237,7 +237,7 @@ public final class ClientConnection {
     }
 
     /** Starts the request that {@link RequestPacer} has held back. */
-    void resumePacedRequest() {
+    private void resumePacedRequest() {
         paced = false;
         processInput(true);
     }
@@ -335,10 +335,10 @@ public final class ClientConnection {
 
     private boolean passesPacer(boolean isSlowProduce) {
         if (isSlowProduce) {
-            paced = !shard.getPacer().admitBacklogRequest(this);
+            paced = !shard.getPacer().admitBacklogRequest(this::resumePacedRequest);
         } else if (!session.isAuthenticated()
                 || (startedRequestCount < SETUP_REQUEST_COUNT && !frames.isProduceFrame())) {
-            paced = !shard.getPacer().admitSetupRequest(this);
+            paced = !shard.getPacer().admitSetupRequest(this::resumePacedRequest);
         }
         return !paced;
     }

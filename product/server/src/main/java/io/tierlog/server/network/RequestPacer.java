@@ -20,8 +20,8 @@ final class RequestPacer {
     private static final Duration MAX_WINDOW_TIME = Duration.ofMillis(100);
 
     private final EventLoop loop;
-    private final ArrayDeque<ClientConnection> setupQueue = new ArrayDeque<>();
-    private final ArrayDeque<ClientConnection> backlogQueue = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> setupQueue = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> backlogQueue = new ArrayDeque<>();
     private int setupRequestCount;
     private long backlogBytes;
     private boolean roundScheduled;
@@ -30,23 +30,23 @@ final class RequestPacer {
         this.loop = loop;
     }
 
-    /** Returns whether the request may start now; otherwise {@link ClientConnection#resumePacedRequest} follows. */
-    boolean admitSetupRequest(ClientConnection connection) {
+    /** Returns whether the request may start now; otherwise {@code resume} runs when it may. */
+    boolean admitSetupRequest(Runnable resume) {
         scheduleRound();
         if (setupQueue.isEmpty() && setupRequestCount < SETUP_REQUESTS_PER_POLL) {
             setupRequestCount++;
             return true;
         }
-        setupQueue.addLast(connection);
+        setupQueue.addLast(resume);
         return false;
     }
 
-    /** Returns whether the request may start now; otherwise {@link ClientConnection#resumePacedRequest} follows. */
-    boolean admitBacklogRequest(ClientConnection connection) {
+    /** Returns whether the request may start now; otherwise {@code resume} runs when it may. */
+    boolean admitBacklogRequest(Runnable resume) {
         if (backlogQueue.isEmpty() && backlogBytes < BACKLOG_WINDOW_BYTES) {
             return true;
         }
-        backlogQueue.addLast(connection);
+        backlogQueue.addLast(resume);
         return false;
     }
 
@@ -67,10 +67,10 @@ final class RequestPacer {
         roundScheduled = false;
         setupRequestCount = Math.min(setupQueue.size(), SETUP_REQUESTS_PER_POLL);
         for (int count = setupRequestCount; count > 0; count--) {
-            setupQueue.removeFirst().resumePacedRequest();
+            setupQueue.removeFirst().run();
         }
         while (!backlogQueue.isEmpty() && backlogBytes < BACKLOG_WINDOW_BYTES) {
-            backlogQueue.removeFirst().resumePacedRequest();
+            backlogQueue.removeFirst().run();
         }
         if (!setupQueue.isEmpty()) {
             scheduleRound();

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -120,6 +121,72 @@ class NodeTransportTest {
         });
         NodeEnvironment client = createNode(SECRET, true);
         Conditions.waitUntil("a node still connects", () -> exchangeFrames(client, addresses.getLast()));
+    }
+
+    @Test
+    void answersATlsHandshakeWithoutTheEventLoopOfTheService() throws Exception {
+        NodeEnvironment server = createNode(SECRET, true);
+        Endpoint address = new Endpoint("127.0.0.1", ports.getBasePort());
+        EventLoop serviceLoop = server.threads().createEventLoop("blocked");
+        CompletableFuture<Void> loopMayRun = new CompletableFuture<>();
+        serviceLoop.execute(loopMayRun::join);
+        server.network()
+                .listen(address, List.of(new Network.Service(serviceLoop, _ -> createHandler(_ -> {}, () -> {}))));
+
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            socket.setSoTimeout((int) Conditions.TIMEOUT.toMillis());
+            socket.getOutputStream().write(encodeHandshake(0x544C4E53));
+            socket.getOutputStream().write(createTlsHello());
+
+            assertThat(socket.getInputStream().read())
+                    .as("the type of a TLS handshake record")
+                    .isEqualTo(22);
+        } finally {
+            loopMayRun.complete(null);
+        }
+    }
+
+    @Test
+    void reportsEachPartOfAnIncompleteFrame() throws Exception {
+        NodeEnvironment server = createNode(null, false);
+        Endpoint address = new Endpoint("127.0.0.1", ports.getBasePort());
+        var events = new LinkedBlockingQueue<String>();
+        ConnectionHandler handler = new ConnectionHandler() {
+            @Override
+            public void onPartialFrame() {
+                events.add("part");
+            }
+
+            @Override
+            public void onFrame(ByteBuf frame) {
+                events.add("frame");
+            }
+
+            @Override
+            public void onClosed() {}
+        };
+        server.network()
+                .listen(
+                        address,
+                        List.of(new Network.Service(server.threads().createEventLoop("service"), _ -> handler)));
+
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            socket.getOutputStream().write(encodeHandshake(0x544C4E50));
+            socket.getOutputStream().write(ByteBuffer.allocate(5).putInt(3).array());
+            for (String expectedEvent : List.of("part", "part")) {
+                assertThat(events.take()).isEqualTo(expectedEvent);
+                socket.getOutputStream().write(0);
+            }
+            Conditions.waitUntil("the frame is complete", () -> events.contains("frame"));
+        }
+    }
+
+    private static byte[] encodeHandshake(int magic) {
+        return ByteBuffer.allocate(12)
+                .putInt(magic)
+                .putInt(FeatureLevels.SUPPORTED.encode())
+                .putInt(0)
+                .array();
     }
 
     private static byte[] createTlsHello() throws Exception {
