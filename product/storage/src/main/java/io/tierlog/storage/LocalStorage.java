@@ -22,4 +22,10 @@ public interface LocalStorage {
 
     /** Returns the bytes that the directory needs besides its batches: the WAL files, checkpoints and spare files. */
     long getOverheadBytes();
+
+    /** Returns how much the WALs, the checkpoints and the padding of segment files can add to the directory's size. */
+    long getOverheadGrowthBytes();
+
+    /** Returns the upper bound of the bytes that the directory needs besides its batches, for its current segments. */
+    long getMaxOverheadBytes();
 }

@@ -32,13 +32,19 @@ public record WalConfig(
         return MAX_CHECKPOINT_COUNT * checkpointBytes;
     }
 
-    /** Lowers {@link #getMaxBytes} to {@code maxBytes} with more frequent checkpoints, down to one per MiB. */
+    /** Returns the most that the WAL's files take: {@link #getMaxBytes}, a partly used file at each end, and the next one. */
+    public long getMaxFileBytes() {
+        return getMaxBytes() + 3L * fileBytes;
+    }
+
+    /** Lowers {@link #getMaxBytes} to {@code maxBytes} with more frequent checkpoints, down to one per MiB or per largest batch. */
     WalConfig limitSize(long maxBytes) {
-        long limitBytes = Math.max(MIN_LIMITED_CHECKPOINT_BYTES, maxBytes / MAX_CHECKPOINT_COUNT);
+        long limitBytes =
+                Math.max(Math.min(MIN_LIMITED_CHECKPOINT_BYTES, tailCacheBytes / 4), maxBytes / MAX_CHECKPOINT_COUNT);
         if (limitBytes >= checkpointBytes) {
             return this;
         }
-        int limitedFileBytes = (int) Math.min(fileBytes, Long.highestOneBit(limitBytes / 4));
+        int limitedFileBytes = (int) Math.clamp(Long.highestOneBit(limitBytes / 4), 4 * Disk.BLOCK_SIZE, fileBytes);
         return new WalConfig(tailCacheBytes, limitedFileBytes, limitBytes, checkpointInterval, bypassBytes);
     }
 

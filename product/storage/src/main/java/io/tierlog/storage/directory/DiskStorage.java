@@ -132,6 +132,16 @@ public final class DiskStorage implements LocalStorage {
         return stores.stream().mapToLong(ShardLogStore::getOverheadBytes).sum() + spareFiles.getSpareBytes();
     }
 
+    @Override
+    public long getOverheadGrowthBytes() {
+        return stores.stream().mapToLong(ShardLogStore::getOverheadGrowthBytes).sum();
+    }
+
+    @Override
+    public long getMaxOverheadBytes() {
+        return getOverheadBytes() + getOverheadGrowthBytes() + spareFiles.getRemainingBytes();
+    }
+
     /** Intact WALs with the configured layout continue. Any others are replayed, and then replaced by new ones. */
     private static DiskStorage recoverDirectory(
             DataDirectory directory,

@@ -332,6 +332,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         if (state.getOpenSegment() == null) {
             state.addSegment(
                     owner.allocateFileId(), new SegmentSummary(state.getEndOffset(), state.getLastEpoch()), false);
+            owner.addSegmentCount(1);
         }
         int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
         flusher.addUnflushedBatch(this, sizeBytes);
@@ -343,6 +344,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     void applyChange(LogChange change) {
         long previousBytes = state.getSizeBytes();
+        int previousCount = state.getSegments().size();
         switch (change) {
             case LogChange.Create _ ->
                 throw new IllegalStateException("partition=" + state.getPartitionId() + " exists");
@@ -369,6 +371,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
             }
         }
         owner.addLogBytes(state.getSizeBytes() - previousBytes);
+        owner.addSegmentCount(state.getSegments().size() - previousCount);
         producers.updateTable(state);
     }
 

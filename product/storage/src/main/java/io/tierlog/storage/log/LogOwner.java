@@ -24,6 +24,8 @@ interface LogOwner {
 
     void addLogBytes(long deltaBytes);
 
+    void addSegmentCount(int deltaCount);
+
     void removeLog(PartitionId partitionId);
 
     /** A log with changes in one WAL write. The methods are called in this order. */

@@ -52,6 +52,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     private final LongAdder refusalCount;
     private final NavigableMap<PartitionId, DiskLocalLog> logs = new TreeMap<>();
     private final AtomicLong logBytes = new AtomicLong();
+    private final AtomicLong segmentCount = new AtomicLong();
     private final List<Runnable> spaceWaiters = new ArrayList<>();
 
     /** What waits for the next WAL write, and for the one in progress. */
@@ -178,6 +179,13 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         return walFiles.getSizeBytes() + checkpointer.getFileBytes();
     }
 
+    /** Thread-safe. A new checkpoint is written beside the previous one. */
+    public long getOverheadGrowthBytes() {
+        return Math.max(0, config.wal().getMaxFileBytes() - walFiles.getSizeBytes())
+                + checkpointer.getFileBytes()
+                + segmentCount.get() * Disk.BLOCK_SIZE;
+    }
+
     @Override
     public List<LocalLog> getLogs() {
         return List.copyOf(logs.values());
@@ -274,6 +282,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         logs.put(state.getPartitionId(), log);
         nextLogId = Math.max(nextLogId, logId + 1);
         addLogBytes(state.getSizeBytes());
+        addSegmentCount(state.getSegments().size());
         producers.updateTable(state);
         return log;
     }
@@ -312,6 +321,11 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     @Override
     public void addLogBytes(long deltaBytes) {
         logBytes.setRelease(logBytes.getPlain() + deltaBytes);
+    }
+
+    @Override
+    public void addSegmentCount(int deltaCount) {
+        segmentCount.addAndGet(deltaCount);
     }
 
     @Override

@@ -73,6 +73,11 @@ public final class SpareFiles {
         return spareBytes.get();
     }
 
+    /** Returns how many more bytes spare files may take. */
+    public long getRemainingBytes() {
+        return Math.max(0, config.spareFiles().maxBytes() - spareBytes.get());
+    }
+
     /**
      * Removes the file of a segment from its directory, if it exists. The removal need not survive a power loss, since
      * start-up deletes a file that reappears.

@@ -190,10 +190,10 @@ public final class DiskMonitor implements DiskBudget {
         return bytesPerSecond < 1 ? -1 : (long) (remainingBytes / bytesPerSecond * 1000);
     }
 
-    /** The WAL, checkpoints and spare files count against the configured capacity, but never take more than half of it. */
+    /** The WAL, checkpoints and spare files count against the configured capacity, but never take more than three quarters of it. */
     private long computeConfiguredCapacityBytes() {
         long configuredBytes = localCapacityBytes.orElse(Long.MAX_VALUE);
-        return Math.max(1, Math.max(configuredBytes / 2, configuredBytes - storage.getOverheadBytes()));
+        return Math.max(1, Math.max(configuredBytes / 4, configuredBytes - storage.getMaxOverheadBytes()));
     }
 
     private boolean fitsCapacity(int sizeBytes) {

@@ -128,7 +128,8 @@ public final class SimulatedBroker {
                 getRack(),
                 true,
                 shardCount,
-                TinyConfigs.createStorageConfig(DATA_DIRECTORY, shardCount, producerExpiration),
+                TinyConfigs.createStorageConfig(DATA_DIRECTORY, shardCount, producerExpiration)
+                        .limitToCapacity(capacityBytes.orElse(Long.MAX_VALUE)),
                 TinyConfigs.createTieringConfig(
                         DATA_DIRECTORY, capacityBytes, new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
                 32 << 10);
