@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One controller node. It follows the metadata log, tells every connected broker whether it is the active controller,
+ * One controller node. It follows the metadata log, reports to every connected broker whether it is the active controller,
  * and runs an {@link ActiveController} while it leads. Its state belongs to one event loop.
  */
 public final class Controller {
@@ -103,12 +103,12 @@ public final class Controller {
         return state.image();
     }
 
-    /** Returns whether this controller serves brokers. It may have been replaced without knowing it. Thread-safe. */
+    /** Returns whether this controller serves brokers. Another one may already have replaced it. Thread-safe. */
     public boolean isActive() {
         return announced;
     }
 
-    /** Returns why this controller refuses to decide anything, or null. Thread-safe. */
+    /** Returns why this controller has halted, or null. Thread-safe. */
     public @Nullable String getHaltReason() {
         return haltReason;
     }

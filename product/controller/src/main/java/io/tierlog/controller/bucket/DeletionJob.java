@@ -146,7 +146,8 @@ final class DeletionJob {
         if (completedIds.isEmpty()) {
             loop.schedule(failures.isEmpty() ? Duration.ZERO : POLL_INTERVAL, this::runBatch);
         } else {
-            // Only a full batch is followed at once, so that a steady trickle costs one listing per interval.
+            // Only a full batch is followed at once, so that a low, steady rate of deletions costs one listing per
+            // interval.
             Duration delay = batch.size() == config.deletionBatchSize() ? Duration.ZERO : POLL_INTERVAL;
             host.proposeDecision(
                     entry -> entry.confirmDeletions(completedIds), () -> loop.schedule(delay, this::runBatch));

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What one controller knows about itself and the quorum.
+ * One controller's state and its view of the quorum.
  *
  * @param peerId empty while the controller has no usable data directory
  * @param lineage see {@link io.tierlog.controller.consensus.ConsensusLog.StateMachine#getLineage}

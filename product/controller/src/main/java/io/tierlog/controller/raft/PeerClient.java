@@ -54,7 +54,7 @@ final class PeerClient {
         return new QuorumMember(member.peerId(), observedAddresses.getOrDefault(member.peerId(), member.raftAddress()));
     }
 
-    /** Asks all {@code addresses} in parallel, and returns the reports of those that answer. */
+    /** Queries all {@code addresses} in parallel, and returns the reports of those that answer. */
     Map<Endpoint, MemberReport> fetchReports(Collection<Endpoint> addresses) throws InterruptedIOException {
         Map<Endpoint, CompletableFuture<PeerMessage>> calls = new LinkedHashMap<>();
         addresses.forEach(address ->

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * <p>Every majority that included this controller also included a member that has reported since this start. So no
  * forgotten vote has a term above the highest reported term, and no forgotten committed entry lies beyond the newest
- * reported log. See {@code journal/controller-disk-guards.md}.
+ * reported log.
  */
 final class VoteGate {
     private boolean open;
