@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class ClusterStatusTest {
@@ -105,6 +106,22 @@ class ClusterStatusTest {
                 new TreeMap<>());
     }
 
+    @Test
+    void warnsBeforeTheDisabledDeletionQueueIsFull() {
+        IntFunction<ClusterStatus> createStatus = deletionCount -> ClusterStatus.joinDescriptions(
+                new ClusterDescription(
+                        new UUID(2, 2), 1, NOW_MS, deletionCount, 1, true, List.of(), List.of(), List.of()),
+                Map.of(),
+                Map.of());
+
+        assertThat(createStatus.apply(24_999).healthy()).isTrue();
+        assertThat(createStatus.apply(25_000).problems())
+                .singleElement()
+                .extracting(ClusterStatus.Problem::action)
+                .asString()
+                .contains("enable-deletion");
+    }
+
     private static PartitionEntry createPartition(int index, int leaderId, boolean readOnly, Integer... isr) {
         return new PartitionEntry(
                 index,
@@ -129,6 +146,7 @@ class ClusterStatusTest {
                 new UUID(2, 2),
                 0,
                 NOW_MS,
+                0,
                 1,
                 controllerReachable,
                 List.of(new ControllerStatus(

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as one broker's metadata describes it.
  *
+ * @param disabledDeletionCount the queued deletions while deletion is off after a restore; otherwise 0
  * @param controllerReachable whether the active controller confirmed the metadata; if false, it may be outdated
  * @param controllers as the answering broker sees them
  * @param brokers every registered broker, fenced ones included, in id order
@@ -20,6 +21,7 @@ public record ClusterDescription(
         UUID clusterId,
         int generation,
         long clusterTimeMs,
+        int disabledDeletionCount,
         int answeringBrokerId,
         boolean controllerReachable,
         List<ControllerStatus> controllers,

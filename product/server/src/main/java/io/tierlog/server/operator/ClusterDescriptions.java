@@ -24,6 +24,9 @@ final class ClusterDescriptions {
                 image.clusterId(),
                 image.generation(),
                 image.clusterTimeMs(),
+                image.deletionQueue().enabled()
+                        ? 0
+                        : image.deletionQueue().deletions().size(),
                 answeringBrokerId,
                 controllerReachable,
                 controllers,

@@ -3,6 +3,7 @@ package io.tierlog.server.status;
 import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.Units;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.PartitionHealth;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.status.ClusterStatus.Broker;
@@ -54,6 +55,12 @@ final class HealthCheck {
                 PartitionHealth.UNDER_REPLICATED,
                 "under-replicated",
                 "Start or replace the stopped brokers. A running follower rejoins by itself.");
+        if (cluster.disabledDeletionCount() >= MetadataLimits.MAX_DISABLED_DELETION_COUNT / 2) {
+            check.problems.add(new Problem(
+                    "Object deletion is off since the restore, and %d deletions are queued; retention stops at %d"
+                            .formatted(cluster.disabledDeletionCount(), MetadataLimits.MAX_DISABLED_DELETION_COUNT),
+                    "Run 'tierlog verify', then 'tierlog enable-deletion'."));
+        }
         cluster.controllers().forEach(controller -> check.checkController(controller));
         brokers.forEach(broker -> check.checkBroker(broker, brokerErrors.get(broker.brokerId())));
         return List.copyOf(check.problems);

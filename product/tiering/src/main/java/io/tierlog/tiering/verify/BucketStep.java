@@ -102,7 +102,11 @@ final class BucketStep {
     private CompletableFuture<Boolean> isReferenced(ObjectKeys.ParsedKey parsed, RemoteChain chain) {
         OpenUpload object = parsed.upload();
         RemoteLog remoteLog = chain.remoteLog();
-        if (remoteLog.openUploads().contains(object) || containsSegment(remoteLog.segments(), object)) {
+        if (remoteLog.openUploads().contains(object)
+                || remoteLog.detachedSegments().stream()
+                        .map(RemoteSegment::toUpload)
+                        .anyMatch(object::equals)
+                || containsSegment(remoteLog.segments(), object)) {
             return CompletableFuture.completedFuture(true);
         }
         PageReference page = chain.findPage(object.startOffset());
