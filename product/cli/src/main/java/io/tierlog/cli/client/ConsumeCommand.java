@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -87,7 +86,9 @@ public final class ConsumeCommand extends ClientCommand {
                         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             List<TopicPartition> partitions = selection.listPartitions(admin);
             consumer.assign(partitions);
-            position.resolveOffsets(admin, partitions).forEach(consumer::seek);
+            OffsetLookup lookup = new OffsetLookup(admin, createOperatorClient());
+            Map<TopicPartition, Long> endOffsets = lookup.listReadableEnds(partitions, this::printMessage);
+            position.resolveOffsets(lookup, endOffsets).forEach(consumer::seek);
             if (group != null) {
                 consumer.committed(Set.copyOf(partitions)).forEach((partition, commit) -> {
                     if (commit != null) {
@@ -95,7 +96,7 @@ public final class ConsumeCommand extends ClientCommand {
                     }
                 });
             }
-            Map<TopicPartition, Long> endOffsets = PartitionOffsets.listOffsets(admin, partitions, OffsetSpec.latest());
+
             if (follow) {
                 endOffsets.replaceAll((_, _) -> Long.MAX_VALUE);
             }

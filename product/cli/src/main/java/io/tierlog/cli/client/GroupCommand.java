@@ -3,6 +3,7 @@ package io.tierlog.cli.client;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,11 +19,11 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.MemberDescription;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,7 +70,7 @@ public final class GroupCommand {
                 String topic,
                 int index,
                 @Nullable Long committedOffset,
-                long endOffset,
+                @Nullable Long endOffset,
                 @Nullable Long lag,
                 @Nullable String member) {}
 
@@ -103,7 +104,7 @@ public final class GroupCommand {
         }
 
         private List<Partition> describePartitions(Admin admin, Collection<MemberDescription> members)
-                throws ExecutionException, InterruptedException {
+                throws IOException, ExecutionException, InterruptedException {
             Map<TopicPartition, OffsetAndMetadata> commits = admin.listConsumerGroupOffsets(group)
                     .partitionsToOffsetAndMetadata()
                     .get();
@@ -116,20 +117,22 @@ public final class GroupCommand {
             groupPartitions.addAll(commits.keySet());
             groupPartitions.addAll(owners.keySet());
             List<Partition> partitions = new ArrayList<>();
-            PartitionOffsets.listOffsets(admin, groupPartitions, OffsetSpec.latest())
-                    .forEach((partition, endOffset) -> {
-                        Optional<Long> committedOffset =
-                                Optional.ofNullable(commits.get(partition)).map(OffsetAndMetadata::offset);
-                        partitions.add(new Partition(
-                                partition.topic(),
-                                partition.partition(),
-                                committedOffset.orElse(null),
-                                endOffset,
-                                committedOffset
-                                        .map(offset -> endOffset - offset)
-                                        .orElse(null),
-                                owners.get(partition)));
-                    });
+            Map<TopicPartition, Long> endOffsets = new OffsetLookup(admin, createOperatorClient())
+                    .listProvenOffsets(groupPartitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+            groupPartitions.forEach(partition -> {
+                Long endOffset = endOffsets.get(partition);
+                Optional<Long> committedOffset =
+                        Optional.ofNullable(commits.get(partition)).map(OffsetAndMetadata::offset);
+                partitions.add(new Partition(
+                        partition.topic(),
+                        partition.partition(),
+                        committedOffset.orElse(null),
+                        endOffset,
+                        committedOffset
+                                .map(offset -> endOffset == null ? null : endOffset - offset)
+                                .orElse(null),
+                        owners.get(partition)));
+            });
             return partitions;
         }
     }
@@ -161,11 +164,14 @@ public final class GroupCommand {
                 Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
                 Map<Integer, Long> offsets = new TreeMap<>();
                 TextTable table = new TextTable("PARTITION", "NEW OFFSET");
-                position.resolveOffsets(admin, selection.listPartitions(admin)).forEach((partition, offset) -> {
+                OffsetLookup lookup = new OffsetLookup(admin, createOperatorClient());
+                Map<TopicPartition, Long> endOffsets =
+                        lookup.listReadableEnds(selection.listPartitions(admin), this::printMessage);
+                position.resolveOffsets(lookup, endOffsets).forEach((partition, offset) -> {
                     commits.put(partition, new OffsetAndMetadata(offset));
                     offsets.put(partition.partition(), offset);
-                    table.addRow(partition.partition(), offset);
                 });
+                offsets.forEach(table::addRow);
                 if (!dryRun) {
                     commitOffsets(admin, commits);
                 }

@@ -3,6 +3,7 @@ package io.tierlog.cli.client;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.server.operator.OperatorRequest;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -141,7 +143,7 @@ public final class TopicCommand {
             }
         }
 
-        private Result describeTopic(Admin admin) throws ExecutionException, InterruptedException {
+        private Result describeTopic(Admin admin) throws IOException, ExecutionException, InterruptedException {
             List<TopicPartitionInfo> infos =
                     PartitionOffsets.describeTopic(admin, topic).partitions();
             List<TopicPartition> onlinePartitions = infos.stream()
@@ -152,13 +154,14 @@ public final class TopicCommand {
             var localStartOffsets = PartitionOffsets.listOffsets(admin, onlinePartitions, OffsetSpec.earliestLocal());
             var remoteEndOffsets = PartitionOffsets.listOffsets(admin, onlinePartitions, OffsetSpec.latestTiered());
             remoteEndOffsets.replaceAll((_, lastOffset) -> lastOffset + 1);
-            var endOffsets = PartitionOffsets.listOffsets(admin, onlinePartitions, OffsetSpec.latest());
+            var endOffsets = new OffsetLookup(admin, createOperatorClient())
+                    .listProvenOffsets(onlinePartitions, ListOffsetsRequest.LATEST_TIMESTAMP);
             List<Partition> partitions = new ArrayList<>();
             for (TopicPartitionInfo info : infos) {
                 TopicPartition partition = new TopicPartition(topic, info.partition());
                 partitions.add(new Partition(
                         info.partition(),
-                        endOffsets.containsKey(partition)
+                        startOffsets.containsKey(partition)
                                 ? Integer.valueOf(info.leader().id())
                                 : null,
                         info.replicas().stream().map(Node::id).toList(),

@@ -8,6 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * The blocking client of the operator API. Each call uses its own connection, so the client holds no resources and is
@@ -40,6 +43,21 @@ public final class OperatorClient {
     /** Sends {@code request} to the broker at {@code address}, as {@link ClusterDescription} lists it. */
     public <R> R sendRequest(Endpoint address, OperatorRequest<R> request) throws IOException {
         return sendToFirstReachable(List.of(address.toString()), request);
+    }
+
+    /** Sends a request of the Kafka protocol once, for an error that a stock client would hide behind its retries. */
+    public AbstractResponse sendKafkaRequest(Endpoint address, AbstractRequest request) throws IOException {
+        RequestHeader header = new RequestHeader(
+                request.apiKey(),
+                request.version(),
+                config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+                CORRELATION_ID);
+        try (BrokerConnector connector = new BrokerConnector(config, List.of(address.toString()))) {
+            connector.connectToNextServer(false);
+            Duration timeout = Duration.ofMillis(config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG));
+            return AbstractResponse.parseResponse(
+                    connector.exchangeFrames(request.serializeWithHeader(header), timeout), header);
+        }
     }
 
     /** Returns the first bootstrap server that answers, for a stock client that would wait on one that hangs. */

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** HTTP requests to the nodes of a test cluster and to the programs that monitor it. */
-final class Monitoring {
+public final class Monitoring {
     static final ObjectMapper MAPPER = new ObjectMapper();
 
     /** A port of the cluster's reserved range that no node uses. */
@@ -42,7 +42,7 @@ final class Monitoring {
         }
     }
 
-    static HttpResponse<String> getPath(TestCluster cluster, NodeName node, String path)
+    public static HttpResponse<String> getPath(TestCluster cluster, NodeName node, String path)
             throws IOException, InterruptedException {
         return sendRequest(HttpRequest.newBuilder(getNodeUri(cluster, node, path)));
     }

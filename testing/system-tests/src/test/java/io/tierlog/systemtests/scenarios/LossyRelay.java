@@ -13,13 +13,22 @@ import java.util.function.BooleanSupplier;
 
 /** Relays TCP connections on loopback to one server, and can discard what the server sends. */
 final class LossyRelay implements Closeable {
-    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ServerSocket listener;
     private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
     private final Endpoint server;
     private volatile boolean discardingResponses;
     private volatile boolean refusing;
 
     LossyRelay(Endpoint server) throws IOException {
+        this(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()), server);
+    }
+
+    LossyRelay(Endpoint address, Endpoint server) throws IOException {
+        this(new ServerSocket(address.port(), 50, InetAddress.getByName(address.host())), server);
+    }
+
+    private LossyRelay(ServerSocket listener, Endpoint server) {
+        this.listener = listener;
         this.server = server;
         Thread.ofPlatform().daemon().start(this::acceptConnections);
     }
