@@ -281,7 +281,13 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                         awaitLogChange(log.truncate(segmentStart), this::startRole, this::failFatally);
                     }
                 },
-                failure -> restartRoleLater());
+                failure -> {
+                    LOG.warn(
+                            "Cannot withdraw the damaged replica of partition={}; retrying: {}",
+                            log.getPartitionId(),
+                            failure.toString());
+                    restartRoleLater();
+                });
     }
 
     private void failFatally(Throwable failure) {

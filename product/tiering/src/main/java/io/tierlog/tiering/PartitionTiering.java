@@ -46,7 +46,7 @@ public interface PartitionTiering {
      * least one, none at or above {@code limitOffset}, and otherwise at most {@code maxBytes}. The caller takes or discards them.
      *
      * @param offset at or above the log start offset, and not in a gap
-     * @param remoteOnly ignores the local log, which a read-only leader cannot trust
+     * @param remoteOnly ignores the local log, which on a read-only leader may have diverged
      * @param clientKey identifies the client among which the cold budget is shared
      */
     CompletableFuture<ColdReadResult> readBatches(

@@ -241,9 +241,17 @@ final class SnapshotPublisher {
                 Math.min(older.size() + 1 - config.retainedSnapshotCount(), ObjectDeleter.MAX_KEYS_PER_CALL);
         if (obsoleteCount > 0) {
             store.deleteObjects(older.stream()
-                    .limit(obsoleteCount)
-                    .map(SnapshotId::formatKey)
-                    .toList());
+                            .limit(obsoleteCount)
+                            .map(SnapshotId::formatKey)
+                            .toList())
+                    .whenComplete((failedKeys, error) -> {
+                        if (error != null || !failedKeys.isEmpty()) {
+                            metrics.failureCount().increment();
+                            LOG.warn(
+                                    "Cannot delete old metadata snapshots; the next snapshot retries: {}",
+                                    error != null ? error.toString() : failedKeys);
+                        }
+                    });
         }
     }
 

@@ -16,12 +16,15 @@ import io.tierlog.storage.TailRange;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's end of one follower's subscription to one partition: a cursor in the leader's log. Owned by the shard's
  * event loop.
  */
 final class Subscription implements FollowerLink {
+    private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
     private static final Duration READ_RETRY_INTERVAL = Duration.ofMillis(200);
 
     private final EventLoop loop;
@@ -47,6 +50,7 @@ final class Subscription implements FollowerLink {
 
     private long timedSentNanos;
     private boolean resetting;
+    private boolean resetFailureLogged;
     private boolean ended;
 
     Subscription(
@@ -312,11 +316,21 @@ final class Subscription implements FollowerLink {
                         endSubscription(false);
                     }
                 },
-                failure -> loop.schedule(READ_RETRY_INTERVAL, () -> {
-                    if (leader.isStopped()) {
-                        endSubscription(false);
+                failure -> {
+                    if (!resetFailureLogged) {
+                        resetFailureLogged = true;
+                        LOG.warn(
+                                "Cannot read the producer state of partition={} at {} for a follower; retrying: {}",
+                                log.getPartitionId(),
+                                position,
+                                failure.toString());
                     }
-                    resetFollower();
-                }));
+                    loop.schedule(READ_RETRY_INTERVAL, () -> {
+                        if (leader.isStopped()) {
+                            endSubscription(false);
+                        }
+                        resetFollower();
+                    });
+                });
     }
 }

@@ -166,7 +166,7 @@ public final class SegmentRepairer {
                             commitTransfer();
                         }
                     },
-                    failure -> abortTransfer());
+                    this::failTransfer);
         }
 
         @Override
@@ -203,7 +203,17 @@ public final class SegmentRepairer {
                         }
                         repairNextSegment();
                     },
-                    failure -> abortTransfer());
+                    this::failTransfer);
+        }
+
+        private void failTransfer(Throwable failure) {
+            LOG.warn(
+                    "Cannot write the repair of the offsets [{}, {}) of partition={}; retrying: {}",
+                    segment.getStartOffset(),
+                    endOffset,
+                    log.getPartitionId(),
+                    failure.toString());
+            abortTransfer();
         }
 
         private void abortTransfer() {

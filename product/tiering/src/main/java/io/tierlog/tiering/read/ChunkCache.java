@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Verified, uncompressed chunks. Owned by the tiering event loop. A scan cannot displace what other readers need: chunks
  * that were read to their end once are evicted first, then those read repeatedly, and read-ahead that still awaits its
- * reader last, unless the reader seems to have left.
+ * reader last, unless it has been unused for {@link #UNREAD_EXPIRY_NANOS}.
  */
 final class ChunkCache {
     private static final long UNREAD_EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /**
  * Downloads chunks into the cache: each once however many readers wait, and adjacent ones in one GET. A download continues
- * when its readers leave. Owned by the tiering event loop.
+ * when its reads are cancelled. Owned by the tiering event loop.
  */
 final class ChunkLoader {
     private final ColdReadConfig config;

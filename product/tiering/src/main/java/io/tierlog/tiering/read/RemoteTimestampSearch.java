@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One timestamp look-up in a range of a remote chain. Owned by the tiering event loop. Pages, segments and chunks each
- * know their maximum timestamp, so a look-up descends once, and again only where the range cuts one of them.
+ * store their maximum timestamp, so a look-up descends once, and again only where the range cuts one of them.
  */
 final class RemoteTimestampSearch {
     static final String CLIENT_KEY = "timestamp look-ups";
