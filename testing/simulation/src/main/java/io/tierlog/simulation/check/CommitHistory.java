@@ -20,6 +20,7 @@ public final class CommitHistory {
     private final List<OffsetRange> gaps = new ArrayList<>();
 
     private long endOffset;
+    private long deletedEndOffset;
 
     /** Returns the highest high watermark that any replica has had. */
     public long getEndOffset() {
@@ -49,6 +50,15 @@ public final class CommitHistory {
         endOffset = highWatermark;
     }
 
+    /** Returns the highest log start offset that the metadata has had; a restore may lower the current one. */
+    public long getDeletedEndOffset() {
+        return deletedEndOffset;
+    }
+
+    public void observeLogStart(long logStartOffset) {
+        deletedEndOffset = Math.max(deletedEndOffset, logStartOffset);
+    }
+
     /** Records offsets that {@code partition recover} has skipped. */
     public void addGap(OffsetRange gap) {
         gaps.add(gap);
@@ -57,10 +67,6 @@ public final class CommitHistory {
     /** Returns every gap that the metadata has ever had, oldest first. */
     public List<OffsetRange> getGaps() {
         return Collections.unmodifiableList(gaps);
-    }
-
-    public boolean isInGap(long offset) {
-        return skipGaps(offset) != offset;
     }
 
     /** Returns the first offset at or after {@code offset} that is in no gap. */

@@ -99,14 +99,17 @@ public final class SurvivalCheck {
         long survivingEndOffset = getSurvivingEndOffset(partitionId);
         long requiredEndOffset =
                 confirmedPartitions.remove(partitionId) ? 0 : Math.min(survivingEndOffset, unprovenOffset);
-        if (gaps.getLast().endOffset() < commits.getEndOffset()
-                || gaps.getFirst().startOffset() < requiredEndOffset) {
-            throw new AssertionError(
-                    "A surviving copy was given up: gaps=%s, but the records below offset=%d have a copy and committedOffset=%d (partition=%s)"
-                            .formatted(gaps, survivingEndOffset, commits.getEndOffset(), partitionId));
+        for (OffsetRange gap : gaps) {
+            // After a restore, a gap may begin with records that were deleted or superseded, and so never uploaded.
+            long startOffset = commits.skipGaps(Math.max(gap.startOffset(), commits.getDeletedEndOffset()));
+            if (gaps.getLast().endOffset() < commits.getEndOffset()
+                    || startOffset < Math.min(gap.endOffset(), requiredEndOffset)) {
+                throw new AssertionError(
+                        "A surviving copy was given up: gaps=%s, but the records below offset=%d have a copy and committedOffset=%d (partition=%s)"
+                                .formatted(gaps, survivingEndOffset, commits.getEndOffset(), partitionId));
+            }
+            addSkippedCopies(partitionId, new OffsetRange(startOffset, Math.min(gap.endOffset(), survivingEndOffset)));
         }
-        gaps.forEach(gap -> addSkippedCopies(
-                partitionId, new OffsetRange(gap.startOffset(), Math.min(gap.endOffset(), survivingEndOffset))));
         firstLostOffsets.remove(partitionId);
         lossCounts.merge(partitionId, 1, Integer::sum);
     }
@@ -132,7 +135,7 @@ public final class SurvivalCheck {
                     .filter(stored -> stored.partitionId().equals(partitionId))
                     .map(StoredRecord::offset)
                     .collect(Collectors.toSet());
-            long logStartOffset = cluster.getPartition(partitionId).remoteLog().logStartOffset();
+            long logStartOffset = getCommits(partitionId).getDeletedEndOffset();
             for (OffsetRange range : ranges) {
                 for (long offset = Math.max(range.startOffset(), logStartOffset);
                         offset < range.endOffset();

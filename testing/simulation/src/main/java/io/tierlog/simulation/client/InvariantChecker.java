@@ -156,6 +156,7 @@ public final class InvariantChecker {
             checkReplicas(observation, partition);
             Partition previous = observation.partition;
             if (partition != previous) {
+                observation.commits.observeLogStart(partition.remoteLog().logStartOffset());
                 recordGaps(observation, partition.remoteLog());
                 if (partition.state().hasWritableLeader()) {
                     observation.writableEpoch = partition.state().leaderEpoch();

@@ -225,8 +225,7 @@ public final class SimulatedConsumer {
                     fetchOffset,
                     read.divergingPosition());
             if (read.error() == Errors.OFFSET_OUT_OF_RANGE) {
-                long logStartOffset =
-                        cluster.getPartition(read.partitionId()).remoteLog().logStartOffset();
+                long logStartOffset = checker.getCommits(read.partitionId()).getDeletedEndOffset();
                 history.checkCondition(
                         fetchOffset < logStartOffset,
                         "fetchOffset=%d was reported out of range (logStartOffset=%d)",

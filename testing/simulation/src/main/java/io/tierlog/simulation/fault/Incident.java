@@ -24,6 +24,19 @@ public enum Incident {
 
     /** Returns the incidents that a seed draws without {@code --incident}. */
     public static List<Incident> getDefaultIncidents() {
-        return List.of(NONE);
+        return List.of(
+                NONE,
+                NONE,
+                NONE,
+                NONE,
+                NONE,
+                NONE,
+                NONE,
+                NONE,
+                LOST_DISKS,
+                UNMOUNTED_DISKS,
+                OLD_DISKS,
+                LATE_DISKS,
+                ISOLATED_REPLICAS);
     }
 }
