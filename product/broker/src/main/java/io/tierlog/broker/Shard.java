@@ -139,6 +139,7 @@ final class Shard implements PartitionLookup {
         replication.updateImage(newImage, brokerEpoch);
         tiering.updateImage(newImage);
         logStore.setClusterTimeMs(newImage.clusterTimeMs());
+        logStore.setFirstTrackedProducerId(newImage.firstTrackedProducerId());
         if (previousImage == null) {
 
             scheduleTick();

@@ -358,6 +358,7 @@ final class FakeBroker implements CoordinatorHost {
                 topics,
                 topicIds,
                 0,
+                image.firstTrackedProducerId(),
                 image.deletionQueue(),
                 image.unpublishedGaps(),
                 image.accessControl(),

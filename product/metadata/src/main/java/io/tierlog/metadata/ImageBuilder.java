@@ -26,6 +26,7 @@ final class ImageBuilder {
     private TreePMap<UUID, Topic> topics;
     private TreePMap<String, UUID> topicIdsByName;
     private long nextProducerId;
+    private long firstTrackedProducerId;
     private DeletionQueue deletionQueue;
     private TreePMap<PartitionId, UnpublishedGap> unpublishedGaps;
     private AccessControl accessControl;
@@ -43,6 +44,7 @@ final class ImageBuilder {
         topics = image.topics();
         topicIdsByName = image.topicIdsByName();
         nextProducerId = image.nextProducerId();
+        firstTrackedProducerId = image.firstTrackedProducerId();
         deletionQueue = image.deletionQueue();
         unpublishedGaps = image.unpublishedGaps();
         accessControl = image.accessControl();
@@ -62,6 +64,7 @@ final class ImageBuilder {
                 topics,
                 topicIdsByName,
                 nextProducerId,
+                firstTrackedProducerId,
                 deletionQueue,
                 unpublishedGaps,
                 accessControl,
@@ -160,6 +163,7 @@ final class ImageBuilder {
     }
 
     private void deleteTopic(Topic topic) {
+        firstTrackedProducerId = nextProducerId;
         int index = 0;
         for (Partition partition : topic.partitions()) {
             PartitionId partitionId = new PartitionId(topic.topicId(), index++);

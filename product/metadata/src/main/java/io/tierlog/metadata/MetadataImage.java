@@ -21,6 +21,8 @@ import org.pcollections.TreePMap;
  * @param unpublishedGaps the partitions that stay read-only until a snapshot with their newest gap is in the bucket
  * @param committedLogs what the leaders have reported. It is not part of {@link Partition}, whose changes reach every replica
  * @param restoreState null unless this generation began with a restore
+ * @param firstTrackedProducerId the lowest producer id that was allocated after the last topic deletion or restore. A
+ *     producer below it may continue its sequence in a log that has no state for it
  */
 public record MetadataImage(
         UUID clusterId,
@@ -33,6 +35,7 @@ public record MetadataImage(
         TreePMap<UUID, Topic> topics,
         TreePMap<String, UUID> topicIdsByName,
         long nextProducerId,
+        long firstTrackedProducerId,
         DeletionQueue deletionQueue,
         TreePMap<PartitionId, UnpublishedGap> unpublishedGaps,
         AccessControl accessControl,
@@ -50,6 +53,7 @@ public record MetadataImage(
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
+            0,
             0,
             DeletionQueue.EMPTY,
             TreePMap.empty(),

@@ -147,6 +147,7 @@ class VerificationTest {
                 image.topics().plus(topic.topicId(), brokenTopic),
                 image.topicIdsByName(),
                 0,
+                image.firstTrackedProducerId(),
                 image.deletionQueue(),
                 image.unpublishedGaps(),
                 image.accessControl(),

@@ -108,6 +108,7 @@ final class SyntheticCatalog {
                                 new Topic(topic.topicId(), TOPIC, topic.config(), TreePVector.from(partitions))),
                 image.topicIdsByName(),
                 image.nextProducerId(),
+                image.firstTrackedProducerId(),
                 image.deletionQueue(),
                 image.unpublishedGaps(),
                 image.accessControl(),

@@ -58,6 +58,7 @@ public final class Restoration {
                         .collect(TreePMap.toTreePMap(Topic::topicId, topic -> restoreTopic(topic, generation))),
                 snapshot.topicIdsByName(),
                 (long) generation << PRODUCER_ID_COUNTER_BITS,
+                (long) generation << PRODUCER_ID_COUNTER_BITS,
                 snapshot.deletionQueue().restoreQueue(),
                 TreePMap.empty(),
                 snapshot.accessControl(),
