@@ -210,7 +210,10 @@ public final class DiskMonitor implements DiskBudget {
     private long measureCapacityBytes() throws IOException {
         Disk disk = environment.disk();
         long reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes(dataDirectory) / 20);
-        long availableBytes = storage.getLogBytes() + disk.getUsableBytes(dataDirectory) - reserveBytes;
+        long availableBytes = storage.getLogBytes()
+                + disk.getUsableBytes(dataDirectory)
+                - reserveBytes
+                - storage.getOverheadGrowthBytes();
         // The higher threshold for leaving the state keeps a broker from rejoining ISRs that it would leave again at
         // once.
         volumeFull = availableBytes < reserveBytes / (volumeFull ? 2 : 4);
