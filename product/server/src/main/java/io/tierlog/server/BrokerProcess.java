@@ -4,21 +4,22 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.util.internal.PlatformDependent;
 import io.tierlog.broker.Broker;
 import io.tierlog.broker.BrokerConfig;
+import io.tierlog.broker.LogService;
+import io.tierlog.broker.group.OffsetsTopicAccess;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.io.Threads;
 import io.tierlog.coordinator.CoordinatorConfig;
+import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.runtime.http.HttpServer;
+import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.system.DirectoryLock;
 import io.tierlog.runtime.system.SystemEnvironment;
-import io.tierlog.server.api.BrokerServices;
-import io.tierlog.server.api.SecurityServices;
-import io.tierlog.server.api.ShardServices;
-import io.tierlog.server.network.ListenerConfig;
+import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.server.network.ListenerSecurity;
 import io.tierlog.server.status.BrokerMonitor;
 import io.tierlog.server.status.DescriptionExchange;
 import io.tierlog.server.status.StatusPage;
@@ -86,7 +87,8 @@ public final class BrokerProcess implements AutoCloseable {
 
         HttpServer http = HttpServer.start(
                 environment, config, system.getSecurity(), budget.descriptors().httpConnections());
-        SecurityServices security = SecurityServices.create(environment, system.getSecurity());
+        NodeSecurity security = system.getSecurity();
+        AccessPolicy policy = AccessPolicy.createForNode(security.config(), security.secret());
         DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
         Broker broker = Broker.start(
                 environment,
@@ -94,7 +96,6 @@ public final class BrokerProcess implements AutoCloseable {
                 store,
                 List.of(descriptionExchange.getService()));
         http.setReadinessCheck(() -> Optional.of("the broker waits for its registration with an active controller"));
-        AccessPolicy policy = security.listener().policy();
         if (policy != null) {
             http.setAuthorizer((userName, password, host) ->
                     policy.allowsMonitoring(broker.getImage().accessControl(), userName, password, host));
@@ -105,35 +106,31 @@ public final class BrokerProcess implements AutoCloseable {
                 .startAllocation(Math.min(
                         (long) budget.shardCount() * budget.tailCacheBytes() / 2, config.localCapacityBytes() / 100));
         waitUntilReady(broker, config);
-        BrokerServices services = new BrokerServices(
+        GroupCoordinator coordinator = OffsetsTopicAccess.startCoordinator(
                 environment,
-                config,
-                security,
-                broker.getControllerClient(),
-                broker.getControllerClient()::describeControllers,
-                broker.getTiering()::getStatus,
-                broker.getTiering().getVerifier(),
-                environment.threads().createWorker("administration", 1, Threads.Priority.BACKGROUND));
+                CoordinatorConfig.createDefault(
+                        config.offsetsRetention(), budget.heap().groupStateBytes()),
+                config.nodeId(),
+                broker.getLogServices(),
+                broker.getControllerClient());
+        KafkaServer server = new KafkaServer(
+                environment, config, ListenerSecurity.createDefault(security.tls(), policy), broker, coordinator);
         try {
-            resources.push(KafkaServer.startListener(
-                    services,
-                    broker.getLogServices(),
-                    broker.getConnectionLoopServices(),
-                    broker::getImage,
-                    CoordinatorConfig.createDefault(
-                            config.offsetsRetention(), budget.heap().groupStateBytes()),
-                    ListenerConfig.createDefault(
-                            broker.getLogServices().size()
-                                    + broker.getConnectionLoopServices().size(),
-                            budget)));
+            resources.push(server.startListener(budget));
         } finally {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.push(() -> handOverLeadership(broker));
         }
+        LogService firstShard = broker.getLogServices().getFirst();
         BrokerMonitor monitor =
-                BrokerMonitor.start(services, broker.getLogServices().getFirst());
+                BrokerMonitor.start(config.nodeId(), firstShard, environment.metrics(), broker.getTiering()::getStatus);
+        ShardMetadata metadata = server.createMetadata(firstShard);
         StatusPage.addRoutes(
-                http, new ShardServices(services, broker.getLogServices().getFirst()), descriptionExchange);
+                http,
+                metadata,
+                server.createDescriptions(metadata, firstShard),
+                environment.clock(),
+                descriptionExchange);
         http.setReadinessCheck(monitor::checkReadiness);
         resources.push(() -> http.setReadinessCheck(() -> Optional.of("the broker is stopping")));
         LOG.info(

@@ -2,19 +2,20 @@ package io.tierlog.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.FutureExchange;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.RequestProcessor;
 import io.tierlog.server.network.ResponseWriter;
 import io.tierlog.server.operator.OperatorHandler;
 import io.tierlog.server.operator.OperatorProtocol;
+import io.tierlog.server.produce.BatchAppender;
 import io.tierlog.server.produce.ProduceExchange;
 import io.tierlog.server.security.AccessRules;
+import io.tierlog.server.session.ClientQuotas;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,24 +30,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes each request of one shard to its handler. Every request of every connection goes through {@link #parseRequest}. */
 final class RequestDispatcher implements RequestProcessor {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
     private final ApiTable apiTable;
     private final OperatorHandler operatorHandler;
+    private final BatchAppender appender;
+    private final ClientQuotas quotas;
     private final BackgroundRequests largeRequests;
     private final BackgroundRequests scanningRequests;
 
     /** Creates a dispatcher. The two queues are separate so that a large request does not delay a small administrative one. */
     RequestDispatcher(
-            ShardServices services,
-            GroupCoordinator coordinator,
+            ShardMetadata metadata,
+            ApiTable apiTable,
+            OperatorHandler operatorHandler,
+            BatchAppender appender,
+            ClientQuotas quotas,
             BackgroundRequests largeRequests,
             BackgroundRequests scanningRequests) {
+        this.metadata = metadata;
+        this.apiTable = apiTable;
+        this.operatorHandler = operatorHandler;
+        this.appender = appender;
+        this.quotas = quotas;
         this.largeRequests = largeRequests;
         this.scanningRequests = scanningRequests;
-        this.services = services;
-        this.apiTable = new ApiTable(services, coordinator);
-        this.operatorHandler = new OperatorHandler(services);
-        services.getEventLoop().execute(apiTable::prepareProducerIds);
+        metadata.getEventLoop().execute(apiTable::prepareProducerIds);
     }
 
     @Override
@@ -58,9 +66,10 @@ final class RequestDispatcher implements RequestProcessor {
         // This throws for an unauthenticated client, before anything else of its request is parsed.
         Permissions permissions = AccessRules.isLoginRequest(apiKeyId)
                 ? null
-                : connection.getSession().getPermissions(services.getImage().accessControl());
+                : connection.getSession().getPermissions(metadata.getImage().accessControl());
         if (apiKeyId == ApiKeys.PRODUCE.id) {
-            return new ProduceExchange(services, connection, Objects.requireNonNull(permissions), frame);
+            return new ProduceExchange(
+                    metadata, appender, quotas, connection, Objects.requireNonNull(permissions), frame);
         }
         // Parsed messages may refer to their buffer, and outlive the frame.
         ByteBuffer request = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
@@ -91,9 +100,9 @@ final class RequestDispatcher implements RequestProcessor {
             }
             return submitRequest(largeRequests, connection, permissions, buffer);
         }
-        return RequestCosts.scansCluster(request, services.getImage())
+        return RequestCosts.scansCluster(request, metadata.getImage())
                 ? submitRequest(scanningRequests, connection, permissions, buffer)
-                : createExchange(new RequestContext(header, connection, permissions, services.getEventLoop()), request);
+                : createExchange(new RequestContext(header, connection, permissions, metadata.getEventLoop()), request);
     }
 
     private Exchange submitRequest(
@@ -103,7 +112,7 @@ final class RequestDispatcher implements RequestProcessor {
             ByteBuffer frame) {
         return new BackgroundExchange(
                 connection,
-                services.getEventLoop(),
+                metadata.getEventLoop(),
                 queue.submitRequest(connection, Objects.requireNonNull(permissions), frame));
     }
 
@@ -121,7 +130,7 @@ final class RequestDispatcher implements RequestProcessor {
         }
         return new FutureExchange(
                 connection,
-                services.getEventLoop(),
+                metadata.getEventLoop(),
                 header.correlationId(),
                 apiKey.responseHeaderVersion(version) >= 1,
                 () -> apiTable.handleRequest(context, request).thenApply(response -> createBody(response, version)),
@@ -145,7 +154,7 @@ final class RequestDispatcher implements RequestProcessor {
         Consumer<ResponseWriter> body = writer -> writer.writeByteBuffer(encoded);
         return new FutureExchange(
                 connection,
-                services.getEventLoop(),
+                metadata.getEventLoop(),
                 header.correlationId(),
                 header.apiKey().responseHeaderVersion(version) >= 1,
                 () -> CompletableFuture.completedFuture(body),

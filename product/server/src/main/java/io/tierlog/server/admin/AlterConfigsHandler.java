@@ -10,7 +10,7 @@ import io.tierlog.server.api.Duplicates;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -51,10 +51,10 @@ public final class AlterConfigsHandler {
 
     private record Alteration(Resource resource, List<Change> changes, ResponseCollector.ErrorSink errorSink) {}
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public AlterConfigsHandler(ShardServices services) {
-        this.services = services;
+    public AlterConfigsHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     public CompletableFuture<IncrementalAlterConfigsResponseData> handleIncrementalRequest(
@@ -108,8 +108,8 @@ public final class AlterConfigsHandler {
             boolean validateOnly,
             R response) {
         Duplicates<Resource> duplicates = new Duplicates<>(alterations.stream().map(Alteration::resource));
-        return services.confirmImage().thenCompose(image -> {
-            ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        return metadata.confirmImage().thenCompose(image -> {
+            ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
             for (Alteration alteration : alterations) {
                 collector.addOperation(
                         () -> alterResource(
@@ -160,7 +160,7 @@ public final class AlterConfigsHandler {
                 case APPEND, SUBTRACT -> changedSettings.put(change.name(), modifyList(topic, change));
             }
         }
-        return services.callController(new ControllerRequest.AlterTopicSettings(
+        return metadata.callController(new ControllerRequest.AlterTopicSettings(
                 topic.topicId(), changedSettings, removedSettings, replaceAll, validateOnly));
     }
 

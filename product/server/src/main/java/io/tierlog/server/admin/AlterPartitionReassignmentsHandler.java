@@ -10,7 +10,7 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
@@ -23,17 +23,17 @@ import org.apache.kafka.common.requests.AlterPartitionReassignmentsRequest;
 
 /** Answers AlterPartitionReassignments, which starts and cancels reassignments. */
 public final class AlterPartitionReassignmentsHandler implements ApiHandler<AlterPartitionReassignmentsRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public AlterPartitionReassignmentsHandler(ShardServices services) {
-        this.services = services;
+    public AlterPartitionReassignmentsHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
     public CompletableFuture<AlterPartitionReassignmentsResponseData> handleRequest(
             RequestContext context, AlterPartitionReassignmentsRequest request) {
-        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
-        return services.confirmImage(deadline)
+        RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
+        return metadata.confirmImage(deadline)
                 .thenCompose(image -> reassignPartitions(image, request.data(), deadline));
     }
 
@@ -42,7 +42,7 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
         AlterPartitionReassignmentsResponseData response = new AlterPartitionReassignmentsResponseData()
                 .setAllowReplicationFactorChange(request.allowReplicationFactorChange())
                 .setErrorMessage(null);
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (ReassignableTopic topic : request.topics()) {
             ReassignableTopicResponse topicResult = new ReassignableTopicResponse().setName(topic.name());
             response.responses().add(topicResult);
@@ -75,6 +75,6 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
                     "The reassignment would change replicationFactor=%d to %d"
                             .formatted(replicationFactor, partition.replicas().size()));
         }
-        return services.callController(new ControllerRequest.ReassignPartition(partitionId, partition.replicas()));
+        return metadata.callController(new ControllerRequest.ReassignPartition(partitionId, partition.replicas()));
     }
 }

@@ -9,7 +9,7 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
@@ -22,17 +22,17 @@ import org.apache.kafka.common.requests.CreatePartitionsRequest;
 
 /** Answers CreatePartitions. */
 public final class CreatePartitionsHandler implements ApiHandler<CreatePartitionsRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public CreatePartitionsHandler(ShardServices services) {
-        this.services = services;
+    public CreatePartitionsHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
     public CompletableFuture<CreatePartitionsResponseData> handleRequest(
             RequestContext context, CreatePartitionsRequest request) {
-        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
-        return services.confirmImage(deadline)
+        RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
+        return metadata.confirmImage(deadline)
                 .thenCompose(image -> createPartitions(context.getPermissions(), image, request.data(), deadline));
     }
 
@@ -44,7 +44,7 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
         Duplicates<String> duplicates =
                 new Duplicates<>(request.topics().stream().map(CreatePartitionsTopic::name));
         CreatePartitionsResponseData response = new CreatePartitionsResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (CreatePartitionsTopic topic : request.topics()) {
             CreatePartitionsTopicResult result = new CreatePartitionsTopicResult().setName(topic.name());
             response.results().add(result);
@@ -59,7 +59,7 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
                                 : topic.assignments().stream()
                                         .map(CreatePartitionsAssignment::brokerIds)
                                         .toList();
-                        return services.callController(new ControllerRequest.CreatePartitions(
+                        return metadata.callController(new ControllerRequest.CreatePartitions(
                                 ImageQueries.requireTopic(image, topic.name()).topicId(),
                                 topic.count(),
                                 assignments,

@@ -11,7 +11,7 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,23 +33,23 @@ import org.apache.kafka.common.requests.CreateTopicsRequest;
 
 /** Answers CreateTopics. The controller validates names, counts and settings. */
 public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public CreateTopicsHandler(ShardServices services) {
-        this.services = services;
+    public CreateTopicsHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
     public CompletableFuture<CreateTopicsResponseData> handleRequest(
             RequestContext context, CreateTopicsRequest request) {
         CreateTopicsRequestData data = request.data();
-        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
+        RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
 
         Duplicates<String> duplicates = new Duplicates<>(data.topics().stream().map(CreatableTopic::name));
         CreateTopicsResponseData response = new CreateTopicsResponseData();
         // Most settings are equal in all topics, and one object for each would take 30 times the heap.
         Map<SettingDescription, CreatableTopicConfigs> sharedConfigs = new ConcurrentHashMap<>();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (CreatableTopic topic : data.topics()) {
             CreatableTopicResult result =
                     new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
@@ -82,7 +82,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
                 orderAssignments(topic),
                 settings,
                 validateOnly);
-        return services.confirmImage(deadline).thenCompose(_ -> services.callController(creation));
+        return metadata.confirmImage(deadline).thenCompose(_ -> metadata.callController(creation));
     }
 
     private static List<List<Integer>> orderAssignments(CreatableTopic topic) {

@@ -1,5 +1,6 @@
 package io.tierlog.server.admin;
 
+import io.tierlog.broker.LogService;
 import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
@@ -10,7 +11,7 @@ import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,23 +27,25 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 
 /** Answers DeleteRecords for the partitions that this broker leads. */
 public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final LogService logService;
 
-    public DeleteRecordsHandler(ShardServices services) {
-        this.services = services;
+    public DeleteRecordsHandler(ShardMetadata metadata, LogService logService) {
+        this.metadata = metadata;
+        this.logService = logService;
     }
 
     @Override
     public CompletableFuture<DeleteRecordsResponseData> handleRequest(
             RequestContext context, DeleteRecordsRequest request) {
-        return services.refreshImage()
+        return metadata.refreshImage()
                 .thenCompose(image -> deleteRecords(context.getPermissions(), image, request.data()));
     }
 
     private CompletableFuture<DeleteRecordsResponseData> deleteRecords(
             Permissions permissions, MetadataImage image, DeleteRecordsRequestData request) {
         DeleteRecordsResponseData response = new DeleteRecordsResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         List<DeleteRecordsTopicResult> topicResults = new ArrayList<>();
         for (DeleteRecordsTopic topic : request.topics()) {
             DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
@@ -79,7 +82,6 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
             throw new RequestException(
                     Errors.OFFSET_OUT_OF_RANGE, "offset=%d is negative".formatted(partition.offset()));
         }
-        return services.getLogService()
-                .deleteRecords(partitionId, LogPosition.NO_EPOCH, partition.offset(), Math.max(0, timeoutMs));
+        return logService.deleteRecords(partitionId, LogPosition.NO_EPOCH, partition.offset(), Math.max(0, timeoutMs));
     }
 }

@@ -12,7 +12,7 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,17 +26,17 @@ import org.apache.kafka.common.requests.DeleteTopicsRequest;
 
 /** Answers DeleteTopics. */
 public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public DeleteTopicsHandler(ShardServices services) {
-        this.services = services;
+    public DeleteTopicsHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
     public CompletableFuture<DeleteTopicsResponseData> handleRequest(
             RequestContext context, DeleteTopicsRequest request) {
-        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
-        return services.confirmImage(deadline)
+        RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
+        return metadata.confirmImage(deadline)
                 .thenCompose(image -> deleteTopics(context.getPermissions(), image, request.topics(), deadline));
     }
 
@@ -45,7 +45,7 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
         Duplicates<String> duplicates = new Duplicates<>(topics.stream().map(DeleteTopicsHandler::formatKey));
         List<DeletableTopicResult> results = new ArrayList<>();
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (DeleteTopicState requestTopic : topics) {
             DeletableTopicResult result =
                     new DeletableTopicResult().setName(requestTopic.name()).setTopicId(requestTopic.topicId());
@@ -54,7 +54,7 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
                         duplicates.requireUnique(formatKey(requestTopic));
                         Topic topic = resolveTopic(permissions, image, requestTopic);
                         result.setName(topic.name()).setTopicId(ImageQueries.convertToKafkaId(topic.topicId()));
-                        return services.callController(new ControllerRequest.DeleteTopic(topic.topicId()));
+                        return metadata.callController(new ControllerRequest.DeleteTopic(topic.topicId()));
                     },
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             results.add(result);

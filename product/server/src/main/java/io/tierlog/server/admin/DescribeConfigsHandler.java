@@ -1,6 +1,7 @@
 package io.tierlog.server.admin;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.access.Permissions;
@@ -8,7 +9,7 @@ import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,23 +32,25 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse;
 public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsRequest> {
     private record SharedSetting(ConfigResource.Type type, SettingDescription setting) {}
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final NodeConfig config;
 
-    public DescribeConfigsHandler(ShardServices services) {
-        this.services = services;
+    public DescribeConfigsHandler(ShardMetadata metadata, NodeConfig config) {
+        this.metadata = metadata;
+        this.config = config;
     }
 
     @Override
     public CompletableFuture<DescribeConfigsResponseData> handleRequest(
             RequestContext context, DescribeConfigsRequest request) {
-        return services.refreshImage()
+        return metadata.refreshImage()
                 .thenCompose(image -> describeResources(context.getPermissions(), image, request.data()));
     }
 
     private CompletableFuture<DescribeConfigsResponseData> describeResources(
             Permissions permissions, MetadataImage image, DescribeConfigsRequestData request) {
         DescribeConfigsResponseData response = new DescribeConfigsResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         // Most settings are equal in all topics, and one object for each would take 30 times the heap.
         Map<SharedSetting, DescribeConfigsResourceResult> sharedResults = new HashMap<>();
         Set<String> describedResources = new HashSet<>();
@@ -98,13 +101,13 @@ public final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsR
         if (resourceName.isEmpty()) {
             return List.of();
         }
-        if (!resourceName.equals(Integer.toString(services.getBrokerId()))) {
+        if (!resourceName.equals(Integer.toString(metadata.getBrokerId()))) {
             throw new RequestException(
                     Errors.INVALID_REQUEST,
                     "This is broker %d, but the request names broker %s"
-                            .formatted(services.getBrokerId(), resourceName));
+                            .formatted(metadata.getBrokerId(), resourceName));
         }
-        return BrokerSettings.describeSettings(services.getBroker().config());
+        return BrokerSettings.describeSettings(config);
     }
 
     private static DescribeConfigsResourceResult convertSetting(

@@ -1,12 +1,13 @@
 package io.tierlog.server.admin;
 
+import io.tierlog.broker.LogService;
 import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.ApiHandler;
-import io.tierlog.server.api.BrokerServices;
+import io.tierlog.server.api.DiskUsage;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,10 +19,14 @@ import org.apache.kafka.common.requests.DescribeLogDirsRequest;
 
 /** Answers DescribeLogDirs with the broker's one data directory. Sizes count local batches, those only in the WAL included. */
 public final class DescribeLogDirsHandler implements ApiHandler<DescribeLogDirsRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final LogService logService;
+    private final DiskUsage diskUsage;
 
-    public DescribeLogDirsHandler(ShardServices services) {
-        this.services = services;
+    public DescribeLogDirsHandler(ShardMetadata metadata, LogService logService, DiskUsage diskUsage) {
+        this.metadata = metadata;
+        this.logService = logService;
+        this.diskUsage = diskUsage;
     }
 
     @Override
@@ -29,16 +34,15 @@ public final class DescribeLogDirsHandler implements ApiHandler<DescribeLogDirsR
             RequestContext context, DescribeLogDirsRequest request) {
         PartitionFilter filter =
                 PartitionFilter.create(request.data().topics(), topic -> topic.topic(), topic -> topic.partitions());
-        BrokerServices broker = services.getBroker();
-        return services.refreshImage()
-                .thenCompose(image -> services.getLogService()
+        return metadata.refreshImage()
+                .thenCompose(image -> logService
                         .describeReplicas()
                         .thenCombine(
-                                broker.measureDiskSpace(),
+                                diskUsage.measureSpace(),
                                 (replicas, space) -> new DescribeLogDirsResponseData()
                                         .setResults(List.of(new DescribeLogDirsResponseData.DescribeLogDirsResult()
-                                                .setLogDir(broker.config()
-                                                        .dataDirectory()
+                                                .setLogDir(diskUsage
+                                                        .getDataDirectory()
                                                         .toString())
                                                 .setTotalBytes(space.totalBytes())
                                                 .setUsableBytes(space.usableBytes())

@@ -10,7 +10,7 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -24,23 +24,23 @@ import org.apache.kafka.common.requests.ElectLeadersRequest;
 
 /** Answers ElectLeaders for preferred elections. */
 public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public ElectLeadersHandler(ShardServices services) {
-        this.services = services;
+    public ElectLeadersHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
     public CompletableFuture<ElectLeadersResponseData> handleRequest(
             RequestContext context, ElectLeadersRequest request) {
-        RequestDeadline deadline = services.createDeadline(request.data().timeoutMs());
-        return services.confirmImage(deadline).thenCompose(image -> electLeaders(image, request.data(), deadline));
+        RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
+        return metadata.confirmImage(deadline).thenCompose(image -> electLeaders(image, request.data(), deadline));
     }
 
     private CompletableFuture<ElectLeadersResponseData> electLeaders(
             MetadataImage image, ElectLeadersRequestData request, RequestDeadline deadline) {
         ElectLeadersResponseData response = new ElectLeadersResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (ElectLeadersRequestData.TopicPartitions topic :
                 request.topicPartitions() == null ? findCandidates(image) : request.topicPartitions()) {
             ReplicaElectionResult topicResult = new ReplicaElectionResult().setTopic(topic.topic());
@@ -64,7 +64,7 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
                     Errors.POLICY_VIOLATION,
                     "Tierlog offers only preferred elections, since an unclean one loses acknowledged records; see 'tierlog partition recover'");
         }
-        return services.callController(new ControllerRequest.ElectPreferredLeader(partitionId));
+        return metadata.callController(new ControllerRequest.ElectPreferredLeader(partitionId));
     }
 
     /** Returns the partitions that their preferred replica does not lead. */

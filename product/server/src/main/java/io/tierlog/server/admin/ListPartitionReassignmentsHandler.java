@@ -5,7 +5,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingPartitionReassignment;
@@ -14,10 +14,10 @@ import org.apache.kafka.common.requests.ListPartitionReassignmentsRequest;
 
 /** Answers ListPartitionReassignments. Partitions that do not exist are left out, like those that are not being moved. */
 public final class ListPartitionReassignmentsHandler implements ApiHandler<ListPartitionReassignmentsRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public ListPartitionReassignmentsHandler(ShardServices services) {
-        this.services = services;
+    public ListPartitionReassignmentsHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
@@ -25,7 +25,7 @@ public final class ListPartitionReassignmentsHandler implements ApiHandler<ListP
             RequestContext context, ListPartitionReassignmentsRequest request) {
         PartitionFilter filter = PartitionFilter.create(
                 request.data().topics(), topic -> topic.name(), topic -> topic.partitionIndexes());
-        return services.refreshImage().thenApply(image -> listReassignments(image, filter));
+        return metadata.refreshImage().thenApply(image -> listReassignments(image, filter));
     }
 
     private static ListPartitionReassignmentsResponseData listReassignments(

@@ -4,7 +4,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,11 +16,11 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** Answers ApiVersions. */
 public final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
     private final Supplier<List<ApiVersion>> advertisedVersions;
 
-    public ApiVersionsHandler(ShardServices services, Supplier<List<ApiVersion>> advertisedVersions) {
-        this.services = services;
+    public ApiVersionsHandler(ShardMetadata metadata, Supplier<List<ApiVersion>> advertisedVersions) {
+        this.metadata = metadata;
         this.advertisedVersions = advertisedVersions;
     }
 
@@ -34,8 +34,8 @@ public final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequest> 
         }
         // A client that reached another broker than its metadata names must bootstrap again.
         if (data.clusterId() != null
-                && (data.nodeId() != services.getBrokerId()
-                        || !data.clusterId().equals(ImageQueries.formatClusterId(services.getImage())))) {
+                && (data.nodeId() != metadata.getBrokerId()
+                        || !data.clusterId().equals(ImageQueries.formatClusterId(metadata.getImage())))) {
             throw new RequestException(
                     Errors.REBOOTSTRAP_REQUIRED,
                     "This is not nodeId=%d of clusterId=%s".formatted(data.nodeId(), data.clusterId()));

@@ -6,7 +6,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -16,10 +16,10 @@ import org.apache.kafka.common.requests.DescribeClusterRequest;
 
 /** Answers DescribeCluster. */
 public final class DescribeClusterHandler implements ApiHandler<DescribeClusterRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public DescribeClusterHandler(ShardServices services) {
-        this.services = services;
+    public DescribeClusterHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
@@ -33,10 +33,10 @@ public final class DescribeClusterHandler implements ApiHandler<DescribeClusterR
                             : Errors.UNSUPPORTED_ENDPOINT_TYPE,
                     "This is a broker endpoint, but the request has endpointType=" + data.endpointType());
         }
-        MetadataImage image = services.getImage();
+        MetadataImage image = metadata.getImage();
         DescribeClusterResponseData response = new DescribeClusterResponseData()
                 .setClusterId(ImageQueries.formatClusterId(image))
-                .setControllerId(ImageQueries.selectControllerId(image, services.getBrokerId()))
+                .setControllerId(ImageQueries.selectControllerId(image, metadata.getBrokerId()))
                 .setClusterAuthorizedOperations(
                         data.includeClusterAuthorizedOperations()
                                 ? AuthorizedOperations.describeCluster(context.getPermissions())

@@ -9,7 +9,7 @@ import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -29,16 +29,16 @@ import org.jspecify.annotations.Nullable;
 public final class DescribeTopicPartitionsHandler implements ApiHandler<DescribeTopicPartitionsRequest> {
     private static final int MAX_PAGE_PARTITIONS = 2000;
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public DescribeTopicPartitionsHandler(ShardServices services) {
-        this.services = services;
+    public DescribeTopicPartitionsHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
     public CompletableFuture<DescribeTopicPartitionsResponseData> handleRequest(
             RequestContext context, DescribeTopicPartitionsRequest request) {
-        return services.refreshImage()
+        return metadata.refreshImage()
                 .thenApply(image -> describePage(context.getPermissions(), image, request.data()));
     }
 

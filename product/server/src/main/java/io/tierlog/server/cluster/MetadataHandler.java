@@ -10,7 +10,7 @@ import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataHandler implements ApiHandler<MetadataRequest> {
     private static final short FIRST_TOPIC_ID_VERSION = 12;
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
     private final TopicMetadataCache cache = new TopicMetadataCache();
 
-    public MetadataHandler(ShardServices services) {
-        this.services = services;
+    public MetadataHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
@@ -45,7 +45,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
             throw new RequestException(
                     Errors.INVALID_REQUEST, "Metadata version=%d requires topic names".formatted(request.version()));
         }
-        return services.refreshImageUnless(image -> !request.isAllTopics()
+        return metadata.refreshImageUnless(image -> !request.isAllTopics()
                         && request.data().topics().stream().allMatch(topic -> findTopic(image, topic) != null))
                 .thenApply(image -> createResponse(context, image, request));
     }
@@ -54,7 +54,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
         Permissions permissions = context.getPermissions();
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(ImageQueries.formatClusterId(image))
-                .setControllerId(ImageQueries.selectControllerId(image, services.getBrokerId()));
+                .setControllerId(ImageQueries.selectControllerId(image, metadata.getBrokerId()));
         if (request.data().includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(AuthorizedOperations.describeCluster(permissions));
         }

@@ -1,5 +1,6 @@
 package io.tierlog.server.fetch;
 
+import io.tierlog.broker.LogService;
 import io.tierlog.broker.fetch.ReadClient;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
@@ -10,7 +11,7 @@ import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.session.ClientQuotas;
 import java.util.Objects;
@@ -38,19 +39,23 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
     /** Beyond this many partitions in the shard's sessions and waiting fetches, a fetch gets no session and does not wait. */
     private static final int MAX_TRACKED_PARTITIONS = 500_000;
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final LogService logService;
+    private final ClientQuotas quotas;
     private int trackedPartitionCount;
     private int lastSessionId;
 
-    public FetchHandler(ShardServices services) {
-        this.services = services;
+    public FetchHandler(ShardMetadata metadata, LogService logService, ClientQuotas quotas) {
+        this.metadata = metadata;
+        this.logService = logService;
+        this.quotas = quotas;
     }
 
     @Override
     public CompletableFuture<FetchResponseData> handleRequest(RequestContext context, FetchRequest request) {
         FetchRequestData data = request.data();
         boolean usesTopicIds = usesTopicIds(context);
-        return services.refreshImageUnless(
+        return metadata.refreshImageUnless(
                         image -> data.topics().stream().allMatch(topic -> hasPartitions(image, topic, usesTopicIds)))
                 .thenCompose(image -> startFetch(context, data, image));
     }
@@ -77,7 +82,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                             for (ReadSession.PartitionRead read : reads) {
                                 recordBytes += read.records().readableBytes();
                                 builder.addRead(
-                                        session.getTopicName(read.partitionId().topicId()), read, services.getImage());
+                                        session.getTopicName(read.partitionId().topicId()), read, metadata.getImage());
                             }
                             // A session has only readable partitions. After its end, the client repeats all of its
                             // partitions.
@@ -88,8 +93,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                             if (!keepSession) {
                                 context.connection().replaceShardState(null);
                             }
-                            int throttleTimeMs =
-                                    services.getBroker().security().quotas().chargeBytes(quota, recordBytes);
+                            int throttleTimeMs = quotas.chargeBytes(quota, recordBytes);
                             if (throttleTimeMs > 0) {
                                 context.connection().throttleRequests(throttleTimeMs);
                             }
@@ -122,8 +126,8 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         // A client gets no larger share of the cold reads by opening more connections.
         String shareKey = connection.getSession().requireUserName() + "\n"
                 + context.header().clientId();
-        ReadSession reader = services.getLogService()
-                .openReadSession(new ReadClient(connection.getRemoteAddress().toString(), shareKey));
+        ReadSession reader = logService.openReadSession(
+                new ReadClient(connection.getRemoteAddress().toString(), shareKey));
         FetchSession session = new FetchSession(
                 lastSessionId, usesTopicIds(context), reader, change -> trackedPartitionCount += change);
         connection.replaceShardState(session);

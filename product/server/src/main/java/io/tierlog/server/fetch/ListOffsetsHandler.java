@@ -1,5 +1,6 @@
 package io.tierlog.server.fetch;
 
+import io.tierlog.broker.LogService;
 import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
@@ -9,7 +10,7 @@ import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -33,16 +34,18 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
     private static final short FIRST_LEADER_EPOCH_VERSION = 4;
     private static final short FIRST_OFFSET_NOT_AVAILABLE_VERSION = 5;
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final LogService logService;
 
-    public ListOffsetsHandler(ShardServices services) {
-        this.services = services;
+    public ListOffsetsHandler(ShardMetadata metadata, LogService logService) {
+        this.metadata = metadata;
+        this.logService = logService;
     }
 
     @Override
     public CompletableFuture<ListOffsetsResponseData> handleRequest(
             RequestContext context, ListOffsetsRequest request) {
-        return services.refreshImageUnless(image ->
+        return metadata.refreshImageUnless(image ->
                         ImageQueries.hasTopics(image, request.topics().stream().map(ListOffsetsTopic::name)))
                 .thenCompose(image -> listOffsets(context.getPermissions(), image, request));
     }
@@ -51,7 +54,7 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
             Permissions permissions, MetadataImage image, ListOffsetsRequest request) {
         short version = request.version();
         ListOffsetsResponseData response = new ListOffsetsResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (ListOffsetsTopic topic : request.topics()) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(topicResponse);
@@ -89,12 +92,11 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
                     Errors.UNSUPPORTED_VERSION,
                     "timestamp=%d is not defined in version=%d".formatted(timestamp, request.version()));
         }
-        return services.getLogService()
-                .listOffset(
-                        ImageQueries.requirePartition(image, topicName, partition.partitionIndex()),
-                        partition.currentLeaderEpoch(),
-                        timestamp,
-                        request.timeoutMs() > 0 ? request.timeoutMs() : DEFAULT_TIMEOUT_MS);
+        return logService.listOffset(
+                ImageQueries.requirePartition(image, topicName, partition.partitionIndex()),
+                partition.currentLeaderEpoch(),
+                timestamp,
+                request.timeoutMs() > 0 ? request.timeoutMs() : DEFAULT_TIMEOUT_MS);
     }
 
     private static short translateError(short errorCode, short version) {

@@ -1,12 +1,13 @@
 package io.tierlog.server.fetch;
 
+import io.tierlog.broker.LogService;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
@@ -19,17 +20,19 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 
 /** Answers OffsetForLeaderEpoch, with which consumers validate their position after a leader change. */
 public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForLeaderEpochRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final LogService logService;
 
-    public OffsetForLeaderEpochHandler(ShardServices services) {
-        this.services = services;
+    public OffsetForLeaderEpochHandler(ShardMetadata metadata, LogService logService) {
+        this.metadata = metadata;
+        this.logService = logService;
     }
 
     @Override
     public CompletableFuture<OffsetForLeaderEpochResponseData> handleRequest(
             RequestContext context, OffsetsForLeaderEpochRequest request) {
         Collection<OffsetForLeaderTopic> topics = request.data().topics();
-        return services.refreshImageUnless(
+        return metadata.refreshImageUnless(
                         image -> ImageQueries.hasTopics(image, topics.stream().map(OffsetForLeaderTopic::topic)))
                 .thenCompose(image -> findEpochEnds(context.getPermissions(), image, topics));
     }
@@ -37,7 +40,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForL
     private CompletableFuture<OffsetForLeaderEpochResponseData> findEpochEnds(
             Permissions permissions, MetadataImage image, Collection<OffsetForLeaderTopic> topics) {
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (OffsetForLeaderTopic topic : topics) {
             OffsetForLeaderTopicResult topicResult = new OffsetForLeaderTopicResult().setTopic(topic.topic());
             response.topics().add(topicResult);
@@ -47,11 +50,10 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForL
                 collector.addOperation(
                         () -> {
                             permissions.requireTopic(topic.topic(), AclOperation.DESCRIBE);
-                            return services.getLogService()
-                                    .findEpochEnd(
-                                            ImageQueries.requirePartition(image, topic.topic(), partition.partition()),
-                                            partition.currentLeaderEpoch(),
-                                            partition.leaderEpoch());
+                            return logService.findEpochEnd(
+                                    ImageQueries.requirePartition(image, topic.topic(), partition.partition()),
+                                    partition.currentLeaderEpoch(),
+                                    partition.leaderEpoch());
                         },
                         position -> result.setLeaderEpoch(position.epoch()).setEndOffset(position.endOffset()),
                         (code, _) -> result.setErrorCode(code));

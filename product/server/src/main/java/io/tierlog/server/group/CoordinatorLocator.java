@@ -6,7 +6,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.Failures;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.cluster.FindCoordinatorHandler;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
@@ -17,22 +17,22 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorLocator implements FindCoordinatorHandler.GroupLocator {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLocator.class);
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
     private CompletableFuture<Boolean> creation = CompletableFuture.completedFuture(false);
     private boolean refusalLogged;
 
-    public CoordinatorLocator(ShardServices services) {
-        this.services = services;
+    public CoordinatorLocator(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     @Override
     public CompletableFuture<BrokerRegistration> findCoordinator(String groupId) {
-        MetadataImage image = services.getImage();
+        MetadataImage image = metadata.getImage();
         if (image.getTopic(Topic.OFFSETS_TOPIC_NAME) != null) {
             return CompletableFuture.completedFuture(OffsetsTopic.findCoordinator(image, groupId));
         }
         if (creation.isDone()) {
-            creation = services.callController(OffsetsTopic.createRequest(image))
+            creation = metadata.callController(OffsetsTopic.createRequest(image))
                     .handle((_, failure) -> {
                         if (failure != null) {
                             reportFailure(Failures.convertToRefusal(failure));
@@ -40,7 +40,7 @@ public final class CoordinatorLocator implements FindCoordinatorHandler.GroupLoc
                         return failure == null;
                     });
         }
-        return creation.thenApply(_ -> OffsetsTopic.findCoordinator(services.getImage(), groupId));
+        return creation.thenApply(_ -> OffsetsTopic.findCoordinator(metadata.getImage(), groupId));
     }
 
     private void reportFailure(RequestException refusal) {

@@ -8,7 +8,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +32,11 @@ public final class OffsetHandlers {
     /** Further groups of a request are refused, because a few bytes can ask for all offsets of a group. */
     private static final int MAX_FETCHED_OFFSET_COUNT = 500_000;
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
     private final GroupAccess access;
 
-    public OffsetHandlers(ShardServices services, GroupAccess access) {
-        this.services = services;
+    public OffsetHandlers(ShardMetadata metadata, GroupAccess access) {
+        this.metadata = metadata;
         this.access = access;
     }
 
@@ -45,7 +45,7 @@ public final class OffsetHandlers {
         OffsetCommitRequestData data = request.data();
         GroupCoordinator coordinator = access.accessGroup(context, data.groupId(), AclOperation.READ);
         // The client may know a new topic or partition before this broker does.
-        return services.refreshImageUnless(
+        return metadata.refreshImageUnless(
                         image -> data.topics().stream().allMatch(topic -> hasPartitions(image, topic)))
                 .thenCompose(image -> {
                     List<OffsetCommitResponseData.OffsetCommitResponseTopic> refusedTopics = new ArrayList<>();
@@ -76,7 +76,7 @@ public final class OffsetHandlers {
     }
 
     public CompletableFuture<OffsetFetchResponseData> fetchOffsets(RequestContext context, OffsetFetchRequest request) {
-        MetadataImage image = services.getImage();
+        MetadataImage image = metadata.getImage();
         AtomicInteger offsetCount = new AtomicInteger();
         return GroupRequests.runForEach(
                         context,

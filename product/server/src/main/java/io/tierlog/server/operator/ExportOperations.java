@@ -10,7 +10,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.replication.copies.RetainedCopies;
 import io.tierlog.server.api.ImageQueries;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -24,27 +24,24 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests of {@code tierlog partition export} from this broker's retained segments. Owned by a shard. */
-final class ExportOperations {
+public final class ExportOperations {
     private static final int CHUNK_BYTES = 1 << 20;
 
-    private final ShardServices services;
-    private final Permissions permissions;
+    private final ShardMetadata metadata;
+    private final RetainedCopies retainedCopies;
     private final Disk disk;
     private final Worker worker;
-    private final RetainedCopies retainedCopies;
 
-    ExportOperations(ShardServices services, Permissions permissions) {
-        this.services = services;
-        this.permissions = permissions;
-        this.disk = services.getBroker().environment().disk();
-        this.worker = services.getBroker().worker();
-        this.retainedCopies =
-                new RetainedCopies(disk, worker, services.getBroker().config().dataDirectory());
+    public ExportOperations(ShardMetadata metadata, RetainedCopies retainedCopies, Disk disk, Worker worker) {
+        this.metadata = metadata;
+        this.retainedCopies = retainedCopies;
+        this.disk = disk;
+        this.worker = worker;
     }
 
-    CompletableFuture<RetainedFiles> listFiles(OperatorRequest.ListRetainedFiles request) {
-        PartitionId partitionId = resolvePartition(request.topic(), request.partitionIndex());
-        RemoteLog log = Objects.requireNonNull(services.getImage().getPartition(partitionId))
+    CompletableFuture<RetainedFiles> listFiles(Permissions permissions, OperatorRequest.ListRetainedFiles request) {
+        PartitionId partitionId = resolvePartition(permissions, request.topic(), request.partitionIndex());
+        RemoteLog log = Objects.requireNonNull(metadata.getImage().getPartition(partitionId))
                 .remoteLog();
         return readDisk(() -> new RetainedFiles(
                 retainedCopies.listFiles(partitionId).stream()
@@ -55,8 +52,9 @@ final class ExportOperations {
                 log.endOffset()));
     }
 
-    CompletableFuture<RetainedFiles.Chunk> readChunk(OperatorRequest.ReadRetainedFile request) {
-        PartitionId partitionId = resolvePartition(request.topic(), request.partitionIndex());
+    CompletableFuture<RetainedFiles.Chunk> readChunk(
+            Permissions permissions, OperatorRequest.ReadRetainedFile request) {
+        PartitionId partitionId = resolvePartition(permissions, request.topic(), request.partitionIndex());
         return readDisk(() -> {
             // The name is only compared, and never becomes part of a path.
             Optional<Path> path = retainedCopies.listFiles(partitionId).stream()
@@ -74,12 +72,12 @@ final class ExportOperations {
         });
     }
 
-    private PartitionId resolvePartition(@Nullable String topic, int partitionIndex) {
+    private PartitionId resolvePartition(Permissions permissions, @Nullable String topic, int partitionIndex) {
         if (topic == null) {
             throw new RequestException(Errors.INVALID_REQUEST, "The request requires the field 'topic'");
         }
         permissions.requireTopic(topic, AclOperation.READ);
-        return ImageQueries.requirePartition(services.getImage(), topic, partitionIndex);
+        return ImageQueries.requirePartition(metadata.getImage(), topic, partitionIndex);
     }
 
     private <T> CompletableFuture<T> readDisk(Callable<T> read) {

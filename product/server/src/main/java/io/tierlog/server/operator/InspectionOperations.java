@@ -1,12 +1,13 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.broker.LogService;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.server.api.ImageQueries;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.io.IOException;
@@ -21,19 +22,20 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Answers the requests of {@code locate} and of the retention dry run, which change nothing. Owned by a shard. */
 final class InspectionOperations {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final LogService logService;
 
-    InspectionOperations(ShardServices services) {
-        this.services = services;
+    InspectionOperations(ShardMetadata metadata, LogService logService) {
+        this.metadata = metadata;
+        this.logService = logService;
     }
 
     CompletableFuture<OffsetLocation> locateOffset(OperatorRequest.LocateOffset request) {
         requireFields(request.topic() != null, "LocateOffset requires the field 'topic'");
-        return services.refreshImage()
-                .thenCompose(image -> services.getLogService()
-                        .locateOffset(
-                                ImageQueries.requirePartition(image, request.topic(), request.partitionIndex()),
-                                request.offset()))
+        return metadata.refreshImage()
+                .thenCompose(image -> logService.locateOffset(
+                        ImageQueries.requirePartition(image, request.topic(), request.partitionIndex()),
+                        request.offset()))
                 .exceptionallyCompose(InspectionOperations::convertReadFailure);
     }
 
@@ -45,7 +47,7 @@ final class InspectionOperations {
                         && Stream.concat(request.settings().values().stream(), request.deletedSettings().stream())
                                 .allMatch(Objects::nonNull),
                 "PreviewRetention requires the fields 'topic', 'settings' and 'deletedSettings', without null values");
-        return services.confirmImage()
+        return metadata.confirmImage()
                 .thenCompose(image -> previewTopic(ImageQueries.requireTopic(image, request.topic()), request))
                 .exceptionallyCompose(InspectionOperations::convertReadFailure);
     }
@@ -57,9 +59,8 @@ final class InspectionOperations {
         TopicConfig config = TopicConfig.parseSettings(settings);
         List<CompletableFuture<RetentionPreview>> previews = IntStream.range(
                         0, topic.partitions().size())
-                .filter(index -> topic.partitions().get(index).state().leaderId() == services.getBrokerId())
-                .mapToObj(index ->
-                        services.getLogService().previewRetention(new PartitionId(topic.topicId(), index), config))
+                .filter(index -> topic.partitions().get(index).state().leaderId() == metadata.getBrokerId())
+                .mapToObj(index -> logService.previewRetention(new PartitionId(topic.topicId(), index), config))
                 .toList();
         return CompletableFuture.allOf(previews.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new RetentionPreviews(

@@ -1,16 +1,17 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.broker.LogService;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.server.api.BrokerServices;
 import io.tierlog.server.api.FutureExchange;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
@@ -20,8 +21,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,10 +31,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the requests of the operator API on one shard. */
 public final class OperatorHandler {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final ExportOperations export;
+    private final LogService logService;
+    private final DescriptionOperations descriptions;
+    private final VerificationOperations verification;
+    private final Worker worker;
+    private final boolean requiresAuthentication;
 
-    public OperatorHandler(ShardServices services) {
-        this.services = services;
+    public OperatorHandler(
+            ShardMetadata metadata,
+            ExportOperations export,
+            LogService logService,
+            DescriptionOperations descriptions,
+            VerificationOperations verification,
+            Worker worker,
+            boolean requiresAuthentication) {
+        this.metadata = metadata;
+        this.export = export;
+        this.logService = logService;
+        this.descriptions = descriptions;
+        this.verification = verification;
+        this.worker = worker;
+        this.requiresAuthentication = requiresAuthentication;
     }
 
     /** Parses the header of an operator request; {@code request} is a heap copy of the frame. */
@@ -46,14 +64,12 @@ public final class OperatorHandler {
         request.get(body);
         return new FutureExchange(
                 connection,
-                services.getEventLoop(),
+                metadata.getEventLoop(),
                 header.correlationId(),
                 false,
                 // The description of a large cluster takes too long to encode on a shard.
                 () -> handleRequest(permissions, OperatorProtocol.decodeRequest(header.requestApiVersion(), body))
-                        .thenCompose(result -> services.getBroker()
-                                .worker()
-                                .submit(() -> createBody(OperatorProtocol.encodeResult(result)))),
+                        .thenCompose(result -> worker.submit(() -> createBody(OperatorProtocol.encodeResult(result)))),
                 failure -> createBody(OperatorProtocol.encodeFailure(failure)));
     }
 
@@ -62,34 +78,34 @@ public final class OperatorHandler {
     }
 
     private CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request) {
-        if (services.requiresAuthentication()) {
+        if (requiresAuthentication) {
             AccessRules.authorizeOperatorRequest(permissions, request.getClass());
         }
         return switch (request) {
-            case OperatorRequest.DescribeCluster _ -> describeCluster();
-            case OperatorRequest.DescribeBroker _ -> describeBroker();
+            case OperatorRequest.DescribeCluster _ -> descriptions.describeCluster();
+            case OperatorRequest.DescribeBroker _ -> descriptions.describeBroker();
             case OperatorRequest.Flush flush ->
-                services.refreshImage().thenCompose(image -> flushPartitions(image, flush));
-            case OperatorRequest.VerifyChain verify -> new VerificationOperations(services).verifyChain(verify);
-            case OperatorRequest.InspectBucket inspect -> new VerificationOperations(services).inspectBucket(inspect);
-            case OperatorRequest.VerifySnapshots _ -> new VerificationOperations(services).verifySnapshots();
+                metadata.refreshImage().thenCompose(image -> flushPartitions(image, flush));
+            case OperatorRequest.VerifyChain verify -> verification.verifyChain(verify);
+            case OperatorRequest.InspectBucket inspect -> verification.inspectBucket(inspect);
+            case OperatorRequest.VerifySnapshots _ -> verification.verifySnapshots();
             case OperatorRequest.ConfirmSnapshot _ ->
-                services.callController(new ControllerRequest.ConfirmSnapshot()).thenApply(_ -> true);
-            case OperatorRequest.LocateOffset locate -> new InspectionOperations(services).locateOffset(locate);
+                metadata.callController(new ControllerRequest.ConfirmSnapshot()).thenApply(_ -> true);
+            case OperatorRequest.LocateOffset locate ->
+                new InspectionOperations(metadata, logService).locateOffset(locate);
             case OperatorRequest.PreviewRetention preview ->
-                new InspectionOperations(services).previewRetention(preview);
+                new InspectionOperations(metadata, logService).previewRetention(preview);
             case OperatorRequest.EnableDeletion _ ->
-                services.callConfirmedController(new ControllerRequest.EnableDeletion())
+                metadata.callConfirmedController(new ControllerRequest.EnableDeletion())
                         .thenApply(_ -> true);
             case OperatorRequest.DescribePlacement _ ->
-                services.confirmImage()
-                        .thenCompose(image ->
-                                services.getBroker().worker().submit(() -> PlacementDescription.describeImage(image)));
+                metadata.confirmImage()
+                        .thenCompose(image -> worker.submit(() -> PlacementDescription.describeImage(image)));
             case OperatorRequest.SetBrokerDrained(int brokerId, boolean drained) ->
-                services.callConfirmedController(new ControllerRequest.SetBrokerDrained(brokerId, drained))
+                metadata.callConfirmedController(new ControllerRequest.SetBrokerDrained(brokerId, drained))
                         .thenApply(_ -> true);
             case OperatorRequest.UnregisterBroker(int brokerId) ->
-                services.callConfirmedController(new ControllerRequest.UnregisterBroker(brokerId))
+                metadata.callConfirmedController(new ControllerRequest.UnregisterBroker(brokerId))
                         .thenApply(_ -> true);
             case OperatorRequest.DescribeCopies(String topic, int partitionIndex) ->
                 callForPartition(topic, partitionIndex, ControllerRequest.DescribeCopies::new);
@@ -99,57 +115,24 @@ public final class OperatorHandler {
                         recover.partitionIndex(),
                         partitionId -> new ControllerRequest.RecoverPartition(
                                 partitionId, Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of())));
-            case OperatorRequest.ListRetainedFiles list -> new ExportOperations(services, permissions).listFiles(list);
-            case OperatorRequest.ReadRetainedFile read -> new ExportOperations(services, permissions).readChunk(read);
+            case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
+            case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };
-    }
-
-    public CompletableFuture<ClusterDescription> describeCluster() {
-        return services.confirmImage().handle((_, failure) -> failure == null).thenCompose(confirmed -> {
-            MetadataImage image = services.getImage();
-            return services.getBroker()
-                    .controllerStatuses()
-                    .get()
-                    .thenCompose(controllers -> services.getBroker()
-                            .worker()
-                            .submit(() -> ClusterDescriptions.describeImage(
-                                    image, services.getBrokerId(), confirmed, controllers)));
-        });
-    }
-
-    public CompletableFuture<BrokerDescription> describeBroker() {
-        BrokerServices broker = services.getBroker();
-        return services.getLogService().describeReplicas().thenCombine(broker.measureDiskSpace(), (replicas, space) -> {
-            SortedMap<String, Double> metrics = new TreeMap<>();
-            broker.environment()
-                    .metrics()
-                    .getMetrics()
-                    .forEach(
-                            metric -> metrics.put(metric.name(), metric.source().getAsDouble()));
-            return new BrokerDescription(
-                    services.getBrokerId(),
-                    space.totalBytes(),
-                    space.usableBytes(),
-                    broker.tieringStatus().get(),
-                    replicas,
-                    metrics);
-        });
     }
 
     private CompletableFuture<FlushResult> flushPartitions(MetadataImage image, OperatorRequest.Flush request) {
         List<PartitionId> flushedPartitions = Collections.synchronizedList(new ArrayList<>());
         List<FlushResult.Failure> failures = Collections.synchronizedList(new ArrayList<>());
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (Topic topic : request.topic() == null
                 ? image.topics().values()
                 : List.of(ImageQueries.requireTopic(image, request.topic()))) {
             for (int index = 0; index < topic.partitions().size(); index++) {
-                if (topic.partitions().get(index).state().leaderId() == services.getBrokerId()) {
+                if (topic.partitions().get(index).state().leaderId() == metadata.getBrokerId()) {
                     PartitionId partitionId = new PartitionId(topic.topicId(), index);
                     collector.addOperation(
-                            () -> services.getLogService()
-                                    .flushPartition(
-                                            partitionId, request.stopWrites(), Math.max(0, request.timeoutMs())),
+                            () -> logService.flushPartition(
+                                    partitionId, request.stopWrites(), Math.max(0, request.timeoutMs())),
                             _ -> flushedPartitions.add(partitionId),
                             (code, message) -> failures.add(
                                     new FlushResult.Failure(partitionId, topic.name(), Errors.forCode(code), message)));
@@ -164,8 +147,8 @@ public final class OperatorHandler {
         if (topic == null) {
             throw new RequestException(Errors.INVALID_REQUEST, "The request requires the field 'topic'");
         }
-        return services.confirmImage()
-                .thenCompose(image -> services.callController(
+        return metadata.confirmImage()
+                .thenCompose(image -> metadata.callController(
                         createRequest.apply(ImageQueries.requirePartition(image, topic, partitionIndex))));
     }
 }

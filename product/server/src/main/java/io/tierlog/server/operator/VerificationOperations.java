@@ -5,19 +5,22 @@ import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStoreException;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
+import io.tierlog.tiering.verify.HistoryVerifier;
 import io.tierlog.tiering.verify.SnapshotReport;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Answers the requests of {@code tierlog verify}, so that the command needs no access to the store. Owned by a shard. */
-final class VerificationOperations {
-    private final ShardServices services;
+public final class VerificationOperations {
+    private final ShardMetadata metadata;
+    private final HistoryVerifier verifier;
 
-    VerificationOperations(ShardServices services) {
-        this.services = services;
+    public VerificationOperations(ShardMetadata metadata, HistoryVerifier verifier) {
+        this.metadata = metadata;
+        this.verifier = verifier;
     }
 
     CompletableFuture<ChainReport> verifyChain(OperatorRequest.VerifyChain request) {
@@ -25,21 +28,17 @@ final class VerificationOperations {
             throw new RequestException(Errors.INVALID_REQUEST, "VerifyChain requires the field 'topicId'");
         }
         PartitionId partitionId = new PartitionId(request.topicId(), request.partitionIndex());
-        return services.getBroker()
-                .verifier()
-                .verifyChain(partitionId, request.startOffset(), request.limitOffset(), this::confirmImage);
+        return verifier.verifyChain(partitionId, request.startOffset(), request.limitOffset(), this::confirmImage);
     }
 
     CompletableFuture<BucketReport> inspectBucket(OperatorRequest.InspectBucket request) {
-        return translateListingFailure(services.getBroker()
-                .verifier()
-                .inspectBucket(services.getImage().clusterId(), request.continuationToken(), this::confirmImage));
+        return translateListingFailure(verifier.inspectBucket(
+                metadata.getImage().clusterId(), request.continuationToken(), this::confirmImage));
     }
 
     CompletableFuture<SnapshotReport> verifySnapshots() {
-        return translateListingFailure(services.getBroker()
-                .verifier()
-                .verifySnapshots(services.getImage().clusterId()));
+        return translateListingFailure(
+                verifier.verifySnapshots(metadata.getImage().clusterId()));
     }
 
     private static <T> CompletableFuture<T> translateListingFailure(CompletableFuture<T> step) {
@@ -52,6 +51,6 @@ final class VerificationOperations {
 
     /** Thread-safe. */
     private CompletableFuture<MetadataImage> confirmImage() {
-        return Futures.startOn(services.getEventLoop(), services::confirmImage);
+        return Futures.startOn(metadata.getEventLoop(), metadata::confirmImage);
     }
 }

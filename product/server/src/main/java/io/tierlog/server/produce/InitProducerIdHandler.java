@@ -5,7 +5,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.api.UnsupportedFeatures;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
  * start while the controller is unavailable.
  */
 public final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequest> {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
     private final ArrayDeque<CompletableFuture<InitProducerIdResponseData>> waiters = new ArrayDeque<>();
     private long nextId;
     private long endId;
     private @Nullable ProducerIdBlock spareBlock;
     private boolean allocating;
 
-    public InitProducerIdHandler(ShardServices services) {
-        this.services = services;
+    public InitProducerIdHandler(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     /** Requests a block unless a spare one exists. */
@@ -36,7 +36,7 @@ public final class InitProducerIdHandler implements ApiHandler<InitProducerIdReq
             return;
         }
         allocating = true;
-        services.callController(new ControllerRequest.AllocateProducerIds()).whenComplete((block, _) -> {
+        metadata.callController(new ControllerRequest.AllocateProducerIds()).whenComplete((block, _) -> {
             allocating = false;
             spareBlock = block;
             if (block != null) {

@@ -1,14 +1,12 @@
 package io.tierlog.server.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.broker.LogService;
-import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.Permissions;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.api.UnsupportedFeatures;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
@@ -31,7 +29,9 @@ public final class ProduceExchange extends Exchange {
     private static final short ACKS_NONE = 0;
     private static final short ACKS_LEADER = 1;
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final BatchAppender appender;
+    private final ClientQuotas quotas;
     private final Permissions permissions;
     private final int frameIndex;
     private final ProduceCodec.Header header;
@@ -48,11 +48,18 @@ public final class ProduceExchange extends Exchange {
 
     /** Parses {@code frame}, and throws if it is malformed. */
     public ProduceExchange(
-            ShardServices services, ClientConnection connection, Permissions permissions, ByteBuf frame) {
+            ShardMetadata metadata,
+            BatchAppender appender,
+            ClientQuotas quotas,
+            ClientConnection connection,
+            Permissions permissions,
+            ByteBuf frame) {
         super(connection);
         this.permissions = permissions;
         this.frameIndex = frame.readerIndex();
-        this.services = services;
+        this.metadata = metadata;
+        this.appender = appender;
+        this.quotas = quotas;
         this.frame = frame;
         this.header = ProduceCodec.readHeader(frame);
         this.appends = ProduceCodec.readPartitions(frame, header.version());
@@ -67,7 +74,7 @@ public final class ProduceExchange extends Exchange {
             startAppends(0);
         } else {
             // The topic may be newer than this broker's image.
-            continueAfter(services.refreshImage(), 0);
+            continueAfter(metadata.refreshImage(), 0);
         }
     }
 
@@ -84,7 +91,7 @@ public final class ProduceExchange extends Exchange {
                     header,
                     appends,
                     Math.max(throttleTimeMs, quotaThrottleTimeMs),
-                    services.getImage(),
+                    metadata.getImage(),
                     getConnection().isExternal());
         } else if (appends.stream().anyMatch(append -> append.getFailure() != null)) {
             // Without a response, only the disconnection makes the producer refresh its metadata.
@@ -96,7 +103,7 @@ public final class ProduceExchange extends Exchange {
     }
 
     MetadataImage getImage() {
-        return services.getImage();
+        return metadata.getImage();
     }
 
     void finishAppend(int appendThrottleTimeMs) {
@@ -107,14 +114,13 @@ public final class ProduceExchange extends Exchange {
     }
 
     private void chargeQuota() {
-        AccessControl access = services.getImage().accessControl();
+        AccessControl access = metadata.getImage().accessControl();
         if (!access.quotas().isEmpty()) {
             ClientQuotas.Account account = getConnection()
                     .getSession()
                     .selectQuotas(access, ProduceCodec.getClientId(frame, frameIndex))
                     .produce();
-            quotaThrottleTimeMs =
-                    services.getBroker().security().quotas().chargeBytes(account, frame.writerIndex() - frameIndex);
+            quotaThrottleTimeMs = quotas.chargeBytes(account, frame.writerIndex() - frameIndex);
             if (quotaThrottleTimeMs > 0) {
                 getConnection().throttleRequests(quotaThrottleTimeMs);
             }
@@ -125,7 +131,7 @@ public final class ProduceExchange extends Exchange {
     private boolean resolvePartitions() {
         try {
             for (PartitionAppend append : appends) {
-                append.resolvePartition(services.getImage(), permissions);
+                append.resolvePartition(metadata.getImage(), permissions);
             }
             return true;
         } catch (RequestException e) {
@@ -134,13 +140,12 @@ public final class ProduceExchange extends Exchange {
     }
 
     private void startAppends(int startPosition) {
-        int shardCount = services.getBroker().config().shardCount();
         for (int position = startPosition; position < appends.size(); position++) {
             PartitionAppend append = appends.get(position);
             CompletableFuture<Void> validation = startAppend(append);
             int shardIndex = append.getPartitionId() == null
                     ? ClientConnection.NO_SHARD
-                    : append.getPartitionId().getShardIndex(shardCount);
+                    : appender.getShardIndex(append.getPartitionId());
             commonShardIndex = position == 0 || shardIndex == commonShardIndex ? shardIndex : ClientConnection.NO_SHARD;
             if (validation != null && !validation.isDone()) {
                 continueAfter(validation, position + 1);
@@ -162,34 +167,22 @@ public final class ProduceExchange extends Exchange {
                 resumePipelining();
             }
         };
-        services.getEventLoop().handleCompletion(step, resume::accept, resume::accept);
+        metadata.getEventLoop().handleCompletion(step, resume::accept, resume::accept);
     }
 
-    /** Returns the result of {@link LogService#appendBatch}, or null if the append was refused here. */
+    /** Returns the result of {@link BatchAppender#appendBatch}, or null if the append was refused here. */
     private @Nullable CompletableFuture<Void> startAppend(PartitionAppend append) {
         append.setExchange(this);
         PartitionId partitionId = append.getPartitionId();
         try {
             validateRequest(append);
-            partitionId = partitionId != null ? partitionId : append.resolvePartition(services.getImage(), permissions);
+            partitionId = partitionId != null ? partitionId : append.resolvePartition(metadata.getImage(), permissions);
         } catch (RequestException e) {
             append.onFailed(e);
             return null;
         }
-        try {
-            return services.getLogService()
-                    .appendBatch(
-                            partitionId,
-                            LogPosition.NO_EPOCH,
-                            append.retainRecords(frame),
-                            header.acks() == ACKS_ALL,
-                            header.timeoutMs(),
-                            append);
-        } catch (RuntimeException | Error e) {
-            // The log may be half changed, and Netty would only log an exception in a channel handler.
-            services.getBroker().environment().fatalErrorHandler().accept(e);
-            return null;
-        }
+        return appender.appendBatch(
+                partitionId, append.retainRecords(frame), header.acks() == ACKS_ALL, header.timeoutMs(), append);
     }
 
     private void validateRequest(PartitionAppend append) {

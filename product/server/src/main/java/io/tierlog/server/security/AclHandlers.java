@@ -8,7 +8,7 @@ import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,22 +33,25 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** Answers DescribeAcls, CreateAcls and DeleteAcls. Filters can scan all bindings, so they do not run on a shard. */
 public final class AclHandlers {
     /** For all filters of one DeleteAcls request: ten scans of the largest number of bindings. */
     private static final int MAX_EXAMINED_BINDING_COUNT = 10 * MetadataLimits.MAX_ACCESS_CONTROL_ENTRIES;
 
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final @Nullable AccessPolicy policy;
 
-    public AclHandlers(ShardServices services) {
-        this.services = services;
+    public AclHandlers(ShardMetadata metadata, @Nullable AccessPolicy policy) {
+        this.metadata = metadata;
+        this.policy = policy;
     }
 
     public CompletableFuture<DescribeAclsResponseData> describeAcls(
             RequestContext context, DescribeAclsRequest request) {
         requireAuthentication();
-        return services.refreshImage()
+        return metadata.refreshImage()
                 .thenApply(image -> findBindings(image, request.filter()))
                 .thenApply(acls -> new DescribeAclsResponseData()
                         .setErrorMessage(null)
@@ -59,12 +62,12 @@ public final class AclHandlers {
     public CompletableFuture<CreateAclsResponseData> createAcls(RequestContext context, CreateAclsRequest request) {
         requireAuthentication();
         CreateAclsResponseData response = new CreateAclsResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (CreateAclsRequestData.AclCreation creation : request.aclCreations()) {
             var result = new CreateAclsResponseData.AclCreationResult().setErrorMessage(null);
             response.results().add(result);
             collector.addOperation(
-                    () -> services.callConfirmedController(
+                    () -> metadata.callConfirmedController(
                             new ControllerRequest.AlterAcls(List.of(convertToEntry(creation)), List.of())),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }
@@ -73,9 +76,9 @@ public final class AclHandlers {
 
     public CompletableFuture<DeleteAclsResponseData> deleteAcls(RequestContext context, DeleteAclsRequest request) {
         requireAuthentication();
-        return services.confirmImage().thenCompose(image -> {
+        return metadata.confirmImage().thenCompose(image -> {
             DeleteAclsResponseData response = new DeleteAclsResponseData();
-            ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+            ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
             AtomicInteger remainingCount = new AtomicInteger(MAX_EXAMINED_BINDING_COUNT);
             AtomicInteger matchCount = new AtomicInteger();
             for (AclBindingFilter filter : request.filters()) {
@@ -109,7 +112,7 @@ public final class AclHandlers {
             List<AclEntry> part =
                     acls.subList(start, Math.min(acls.size(), start + MetadataLimits.MAX_ACLS_PER_REQUEST));
             removal = removal.thenCompose(
-                    _ -> services.callController(new ControllerRequest.AlterAcls(List.of(), List.copyOf(part))));
+                    _ -> metadata.callController(new ControllerRequest.AlterAcls(List.of(), List.copyOf(part))));
         }
         return removal.thenApply(_ -> acls);
     }
@@ -129,7 +132,6 @@ public final class AclHandlers {
     }
 
     private AccessPolicy requireAuthentication() {
-        AccessPolicy policy = services.getBroker().security().listener().policy();
         if (policy == null) {
             throw new RequestException(
                     Errors.SECURITY_DISABLED, "ACLs have no effect, because this broker has no cluster.secret.file");

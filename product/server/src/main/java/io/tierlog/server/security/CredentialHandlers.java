@@ -10,7 +10,7 @@ import io.tierlog.metadata.access.ScramIdentity;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,16 +28,16 @@ import org.apache.kafka.common.requests.DescribeUserScramCredentialsRequest;
 
 /** Answers DescribeUserScramCredentials and AlterUserScramCredentials. */
 public final class CredentialHandlers {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public CredentialHandlers(ShardServices services) {
-        this.services = services;
+    public CredentialHandlers(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     public CompletableFuture<DescribeUserScramCredentialsResponseData> describeCredentials(
             RequestContext context, DescribeUserScramCredentialsRequest request) {
         var users = request.data().users();
-        return services.refreshImage().thenApply(image -> {
+        return metadata.refreshImage().thenApply(image -> {
             AccessControl access = image.accessControl();
             Stream<String> names = users == null || users.isEmpty()
                     ? access.credentials().keySet().stream().map(ScramIdentity::userName)
@@ -66,7 +66,7 @@ public final class CredentialHandlers {
                     .add(() -> convertUpsertion(upsertion));
         }
         AlterUserScramCredentialsResponseData response = new AlterUserScramCredentialsResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         changesByUser.forEach((userName, changes) -> {
             var result = new AlterUserScramCredentialsResponseData.AlterUserScramCredentialsResult()
                     .setUser(userName)
@@ -91,7 +91,7 @@ public final class CredentialHandlers {
         CompletableFuture<ControllerRequest.Done> result =
                 CompletableFuture.completedFuture(new ControllerRequest.Done());
         for (var change : changes) {
-            result = result.thenCompose(_ -> services.callConfirmedController(change));
+            result = result.thenCompose(_ -> metadata.callConfirmedController(change));
         }
         return result;
     }

@@ -6,7 +6,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.Duplicates;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers DescribeClientQuotas and AlterClientQuotas. On the wire, a null name is the default entity. */
 public final class QuotaHandlers {
-    private final ShardServices services;
+    private final ShardMetadata metadata;
 
-    public QuotaHandlers(ShardServices services) {
-        this.services = services;
+    public QuotaHandlers(ShardMetadata metadata) {
+        this.metadata = metadata;
     }
 
     public CompletableFuture<DescribeClientQuotasResponseData> describeQuotas(
@@ -41,7 +41,7 @@ public final class QuotaHandlers {
         Duplicates<String> duplicates =
                 new Duplicates<String>(filter.components().stream().map(component -> component.entityType()));
         filter.components().forEach(component -> duplicates.requireUnique(component.entityType()));
-        return services.refreshImage().thenApply(image -> {
+        return metadata.refreshImage().thenApply(image -> {
             DescribeClientQuotasResponseData response =
                     new DescribeClientQuotasResponseData().setErrorMessage(null).setEntries(new ArrayList<>());
             image.accessControl().quotas().forEach((entity, quotas) -> {
@@ -59,7 +59,7 @@ public final class QuotaHandlers {
     public CompletableFuture<AlterClientQuotasResponseData> alterQuotas(
             RequestContext context, AlterClientQuotasRequest request) {
         AlterClientQuotasResponseData response = new AlterClientQuotasResponseData();
-        ResponseCollector collector = new ResponseCollector(services.getEventLoop());
+        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (AlterClientQuotasRequestData.EntryData entry : request.data().entries()) {
             var result = new AlterClientQuotasResponseData.EntryData().setErrorMessage(null);
             entry.entity()
@@ -69,7 +69,7 @@ public final class QuotaHandlers {
                                     .setEntityName(part.entityName())));
             response.entries().add(result);
             collector.addOperation(
-                    () -> services.callConfirmedController(
+                    () -> metadata.callConfirmedController(
                             convertEntry(entry, request.data().validateOnly())),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }

@@ -2,12 +2,13 @@ package io.tierlog.server.security;
 
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.server.api.RequestContext;
-import io.tierlog.server.api.SecurityServices;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
+import io.tierlog.server.network.ListenerSecurity;
 import io.tierlog.server.session.ClientSession;
 import io.tierlog.server.session.SaslExchange;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -45,27 +47,36 @@ public final class SaslHandlers {
         }
     }
 
-    private final ShardServices services;
-    private final SecurityServices security;
+    private final ShardMetadata metadata;
+    private final ListenerSecurity security;
+    private final Worker passwordWorker;
+    private final LongAdder failedLogins;
     private final Clock clock;
     private final List<String> mechanisms = new ArrayList<>();
     private int pendingPasswordChecks;
     private long nextLogNanos;
 
-    public SaslHandlers(ShardServices services) {
-        this.services = services;
-        this.security = services.getBroker().security();
-        this.clock = services.getBroker().environment().clock();
+    public SaslHandlers(
+            ShardMetadata metadata,
+            ListenerSecurity security,
+            Worker passwordWorker,
+            LongAdder failedLogins,
+            Clock clock) {
+        this.metadata = metadata;
+        this.security = security;
+        this.passwordWorker = passwordWorker;
+        this.failedLogins = failedLogins;
+        this.clock = clock;
         this.nextLogNanos = clock.getMonotonicNanos();
         AccessPolicy.MECHANISMS.forEach(mechanism -> mechanisms.add(mechanism.mechanismName()));
-        if (security.listener().tls() != null) {
+        if (security.tls() != null) {
             mechanisms.add(SaslExchange.PLAIN);
         }
     }
 
     public CompletableFuture<SaslHandshakeResponseData> handleHandshake(
             RequestContext context, SaslHandshakeRequest request) {
-        AccessPolicy policy = security.listener().policy();
+        AccessPolicy policy = security.policy();
         ClientSession session = context.connection().getSession();
         if (policy == null || !session.startLogin(request.version() == 0)) {
             throw new RequestException(Errors.ILLEGAL_SASL_STATE, "This connection accepts no SASL login");
@@ -78,7 +89,7 @@ public final class SaslHandlers {
         }
         // Clients do not retry a failed login, so it must see a user or an ACL that was just created through another
         // broker.
-        return services.refreshImage().thenApply(image -> {
+        return metadata.refreshImage().thenApply(image -> {
             session.setLoginAccess(image.accessControl());
             session.setSaslExchange(
                     mechanism.equals(SaslExchange.PLAIN)
@@ -121,9 +132,9 @@ public final class SaslHandlers {
             pendingPasswordChecks--;
             response.complete(applyStep(connection, exchange, step.orElse(null)));
         };
-        services.getEventLoop()
+        metadata.getEventLoop()
                 .handleCompletion(
-                        security.passwordWorker().submit(() -> Optional.ofNullable(exchange.evaluateMessage(message))),
+                        passwordWorker.submit(() -> Optional.ofNullable(exchange.evaluateMessage(message))),
                         finishCheck,
                         _ -> finishCheck.accept(Optional.empty()));
         return response;
@@ -136,7 +147,7 @@ public final class SaslHandlers {
                 || (userName != null
                         && !connection
                                 .getSession()
-                                .isLoginCurrent(userName, services.getImage().accessControl()))) {
+                                .isLoginCurrent(userName, metadata.getImage().accessControl()))) {
             failLogin(connection, "the user name, the password or the message is invalid");
             return new SaslAuthenticateResponseData()
                     .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
@@ -154,8 +165,8 @@ public final class SaslHandlers {
 
     /** The log omits the user name, where people also type their password. */
     private void failLogin(ClientConnection connection, String reason) {
-        security.failedLogins().increment();
-        services.getEventLoop().schedule(CLOSE_DELAY, connection::close);
+        failedLogins.increment();
+        metadata.getEventLoop().schedule(CLOSE_DELAY, connection::close);
         if (clock.getMonotonicNanos() - nextLogNanos >= 0) {
             nextLogNanos = clock.getMonotonicNanos() + LOG_INTERVAL_NANOS;
             LOG.warn("The login of client={} failed: {}", connection, reason);

@@ -6,10 +6,11 @@ import io.tierlog.common.Metrics;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
-import io.tierlog.server.api.BrokerServices;
+import io.tierlog.tiering.TieringStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Samples the replicas of one broker, for its gauges and its readiness, so that a scrape never waits for a shard.
@@ -35,9 +36,10 @@ public final class BrokerMonitor {
     }
 
     /** Starts to sample a broker that has registered. */
-    public static BrokerMonitor start(BrokerServices broker, LogService logService) {
-        BrokerMonitor monitor = new BrokerMonitor(logService, broker.config().nodeId());
-        monitor.registerMetrics(broker);
+    public static BrokerMonitor start(
+            int brokerId, LogService logService, Metrics metrics, Supplier<TieringStatus> tieringStatus) {
+        BrokerMonitor monitor = new BrokerMonitor(logService, brokerId);
+        monitor.registerMetrics(metrics, tieringStatus);
         logService.getEventLoop().execute(monitor::sampleReplicas);
         return monitor;
     }
@@ -98,8 +100,7 @@ public final class BrokerMonitor {
                 && !state.isr().contains(brokerId);
     }
 
-    private void registerMetrics(BrokerServices broker) {
-        Metrics metrics = broker.environment().metrics();
+    private void registerMetrics(Metrics metrics, Supplier<TieringStatus> tieringStatus) {
         metrics.registerGauge("replicas", "Local replicas", () -> replicas.size());
         metrics.registerGauge("replicas_leading", "Local replicas that lead their partition", () ->
                 (double) replicas.stream().filter(ReplicaStatus::leader).count());
@@ -118,14 +119,13 @@ public final class BrokerMonitor {
                 "tiering_time_until_full_seconds",
                 "When writes will be refused at the backlog's recent growth rate; +Inf while uploads keep up",
                 () -> {
-                    long timeUntilFullMs = broker.tieringStatus()
-                            .get()
-                            .estimateTimeUntilFullMs(ReplicaStatus.computeUploadLagMs(replicas));
+                    long timeUntilFullMs =
+                            tieringStatus.get().estimateTimeUntilFullMs(ReplicaStatus.computeUploadLagMs(replicas));
                     return timeUntilFullMs < 0 ? Double.POSITIVE_INFINITY : timeUntilFullMs / 1e3;
                 });
         metrics.registerGauge(
                 "tiering_store_failing",
                 "1 if the last upload or download failed",
-                () -> broker.tieringStatus().get().storeFailing() ? 1 : 0);
+                () -> tieringStatus.get().storeFailing() ? 1 : 0);
     }
 }

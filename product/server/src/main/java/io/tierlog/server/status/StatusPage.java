@@ -3,15 +3,16 @@ package io.tierlog.server.status;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.runtime.http.HttpContent;
 import io.tierlog.runtime.http.HttpServer;
-import io.tierlog.server.api.ShardServices;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.ClusterDescription;
-import io.tierlog.server.operator.OperatorHandler;
+import io.tierlog.server.operator.DescriptionOperations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -33,25 +34,40 @@ public final class StatusPage {
 
     private final ObjectMapper mapper = new ObjectMapper();
     private final EventLoop loop;
-    private final ShardServices services;
+    private final ShardMetadata metadata;
+    private final DescriptionOperations operations;
+    private final Clock clock;
     private final DescriptionExchange exchange;
     private @Nullable CompletableFuture<HttpContent> document;
 
-    private StatusPage(EventLoop loop, ShardServices services, DescriptionExchange exchange) {
+    private StatusPage(
+            EventLoop loop,
+            ShardMetadata metadata,
+            DescriptionOperations operations,
+            Clock clock,
+            DescriptionExchange exchange) {
         this.loop = loop;
-        this.services = services;
+        this.metadata = metadata;
+        this.operations = operations;
+        this.clock = clock;
         this.exchange = exchange;
     }
 
     /** Adds the page to {@code http}, on whose event loop {@code exchange} runs. */
-    public static void addRoutes(HttpServer http, ShardServices services, DescriptionExchange exchange)
+    public static void addRoutes(
+            HttpServer http,
+            ShardMetadata metadata,
+            DescriptionOperations operations,
+            Clock clock,
+            DescriptionExchange exchange)
             throws IOException {
-        exchange.setLocalDescription(
-                () -> Futures.startOn(services.getEventLoop(), new OperatorHandler(services)::describeBroker));
+        exchange.setLocalDescription(() -> Futures.startOn(metadata.getEventLoop(), operations::describeBroker));
         http.addRoute("/", loadFile("index.html", "text/html"));
         http.addRoute("/status.css", loadFile("status.css", "text/css"));
         http.addRoute("/status.js", loadFile("status.js", "text/javascript"));
-        http.addRoute("/status.json", new StatusPage(http.getEventLoop(), services, exchange)::getDocument);
+        http.addRoute(
+                "/status.json",
+                new StatusPage(http.getEventLoop(), metadata, operations, clock, exchange)::getDocument);
     }
 
     private static HttpServer.Route loadFile(String name, String mediaType) throws IOException {
@@ -65,7 +81,7 @@ public final class StatusPage {
 
     private CompletableFuture<HttpContent> getDocument() {
         if (document == null) {
-            document = Futures.completeOn(loop, Futures.startOn(services.getEventLoop(), this::describeCluster))
+            document = Futures.completeOn(loop, Futures.startOn(metadata.getEventLoop(), this::describeCluster))
                     .thenCompose(this::createDocument);
             loop.handleCompletion(
                     document, _ -> loop.schedule(DOCUMENT_LIFETIME, () -> document = null), _ -> document = null);
@@ -77,16 +93,14 @@ public final class StatusPage {
 
     /** Called on the shard. */
     private CompletableFuture<Metadata> describeCluster() {
-        Collection<BrokerRegistration> brokers = services.getImage().brokers().values();
-        return new OperatorHandler(services)
-                .describeCluster()
-                .thenApply(description -> new Metadata(description, brokers));
+        Collection<BrokerRegistration> brokers = metadata.getImage().brokers().values();
+        return operations.describeCluster().thenApply(description -> new Metadata(description, brokers));
     }
 
-    private CompletableFuture<HttpContent> createDocument(Metadata metadata) {
-        long timeMs = services.getBroker().environment().clock().getWallClockMillis();
+    private CompletableFuture<HttpContent> createDocument(Metadata snapshot) {
+        long timeMs = clock.getWallClockMillis();
         Map<Integer, BrokerDescription> descriptions = new HashMap<>();
-        CompletableFuture<?>[] fetches = metadata.brokers().stream()
+        CompletableFuture<?>[] fetches = snapshot.brokers().stream()
                 .filter(broker -> broker.status() != BrokerRegistration.Status.FENCED)
                 .map(broker -> exchange.fetchDescription(broker)
                         .thenAccept(answer ->
@@ -95,8 +109,8 @@ public final class StatusPage {
         return CompletableFuture.allOf(fetches)
                 .thenApply(_ -> encodeDocument(new Document(
                         timeMs,
-                        services.getBrokerId(),
-                        ClusterStatus.joinDescriptions(metadata.description(), descriptions, Map.of()))));
+                        metadata.getBrokerId(),
+                        ClusterStatus.joinDescriptions(snapshot.description(), descriptions, Map.of()))));
     }
 
     private HttpContent encodeDocument(Document content) {

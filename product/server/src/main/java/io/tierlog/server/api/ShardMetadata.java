@@ -1,9 +1,11 @@
 package io.tierlog.server.api;
 
 import io.tierlog.broker.LogService;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -11,46 +13,35 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * What the request handlers of one shard use. Called on that shard; its futures complete there too, so their dependent
- * stages may call {@link LogService}.
+ * The cluster's metadata as one event loop sees it, and the calls that confirm or change it. Called on that
+ * event loop; its futures complete there too, so their dependent stages may call {@link LogService}.
  */
-public final class ShardServices {
+public final class ShardMetadata {
     private static final Duration CONFIRMATION_RETRY_DELAY = Duration.ofMillis(100);
 
-    private final BrokerServices broker;
-    private final LogService logService;
+    private final int brokerId;
     private final EventLoop loop;
     private final Supplier<MetadataImage> imageSupplier;
+    private final ControllerClient controller;
+    private final Clock clock;
     private final ImageRefresher imageRefresher;
 
-    public ShardServices(BrokerServices broker, LogService logService) {
-        this(broker, logService, logService.getEventLoop(), logService::getImage);
-    }
-
-    /** Creates the services of a {@code loop} other than that of {@code logService}, on which no record is written or fetched. */
-    public ShardServices(
-            BrokerServices broker, LogService logService, EventLoop loop, Supplier<MetadataImage> imageSupplier) {
+    public ShardMetadata(
+            int brokerId,
+            EventLoop loop,
+            Supplier<MetadataImage> imageSupplier,
+            ControllerClient controller,
+            Clock clock) {
+        this.brokerId = brokerId;
         this.loop = loop;
         this.imageSupplier = imageSupplier;
-        this.broker = broker;
-        this.logService = logService;
-        this.imageRefresher = new ImageRefresher(loop, broker.controller());
-    }
-
-    public BrokerServices getBroker() {
-        return broker;
+        this.controller = controller;
+        this.clock = clock;
+        this.imageRefresher = new ImageRefresher(loop, controller);
     }
 
     public int getBrokerId() {
-        return broker.config().nodeId();
-    }
-
-    public boolean requiresAuthentication() {
-        return broker.security().listener().policy() != null;
-    }
-
-    public LogService getLogService() {
-        return logService;
+        return brokerId;
     }
 
     public EventLoop getEventLoop() {
@@ -78,7 +69,7 @@ public final class ShardServices {
     }
 
     public RequestDeadline createDeadline(int timeoutMs) {
-        return new RequestDeadline(broker.environment().clock(), timeoutMs);
+        return new RequestDeadline(clock, timeoutMs);
     }
 
     /** Like {@link #confirmImage()}, but waits for a controller until {@code deadline}, and no longer. */
@@ -116,7 +107,7 @@ public final class ShardServices {
         CompletableFuture<R> result = new CompletableFuture<>();
         getEventLoop()
                 .handleCompletion(
-                        broker.controller().sendRequest(request),
+                        controller.sendRequest(request),
                         result::complete,
                         failure -> result.completeExceptionally(Failures.convertToRefusal(failure)));
         return result;

@@ -1,0 +1,69 @@
+package io.tierlog.server.operator;
+
+import io.tierlog.broker.LogService;
+import io.tierlog.broker.control.ControllerStatus;
+import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.server.api.DiskUsage;
+import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.tiering.TieringStatus;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Describes the cluster and this broker, for {@code status} and the status page. Owned by a shard. */
+public final class DescriptionOperations {
+    private final ShardMetadata metadata;
+    private final LogService logService;
+    private final Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses;
+    private final Supplier<TieringStatus> tieringStatus;
+    private final DiskUsage diskUsage;
+    private final Metrics registry;
+    private final Worker worker;
+
+    public DescriptionOperations(
+            ShardMetadata metadata,
+            LogService logService,
+            Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses,
+            Supplier<TieringStatus> tieringStatus,
+            DiskUsage diskUsage,
+            Metrics registry,
+            Worker worker) {
+        this.metadata = metadata;
+        this.logService = logService;
+        this.controllerStatuses = controllerStatuses;
+        this.tieringStatus = tieringStatus;
+        this.diskUsage = diskUsage;
+        this.registry = registry;
+        this.worker = worker;
+    }
+
+    public CompletableFuture<ClusterDescription> describeCluster() {
+        return metadata.confirmImage().handle((_, failure) -> failure == null).thenCompose(confirmed -> {
+            MetadataImage image = metadata.getImage();
+            return controllerStatuses
+                    .get()
+                    .thenCompose(controllers -> worker.submit(() ->
+                            ClusterDescriptions.describeImage(image, metadata.getBrokerId(), confirmed, controllers)));
+        });
+    }
+
+    public CompletableFuture<BrokerDescription> describeBroker() {
+        return logService.describeReplicas().thenCombine(diskUsage.measureSpace(), (replicas, space) -> {
+            SortedMap<String, Double> metrics = new TreeMap<>();
+            registry.getMetrics()
+                    .forEach(
+                            metric -> metrics.put(metric.name(), metric.source().getAsDouble()));
+            return new BrokerDescription(
+                    metadata.getBrokerId(),
+                    space.totalBytes(),
+                    space.usableBytes(),
+                    tieringStatus.get(),
+                    replicas,
+                    metrics);
+        });
+    }
+}

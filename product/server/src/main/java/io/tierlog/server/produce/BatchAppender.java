@@ -1,0 +1,39 @@
+package io.tierlog.server.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.LogService;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the batches of one event loop's Produce requests to the shards of their partitions. Owned by that loop. */
+public final class BatchAppender {
+    private final LogService logService;
+    private final int shardCount;
+    private final Consumer<Throwable> fatalErrorHandler;
+
+    public BatchAppender(LogService logService, int shardCount, Consumer<Throwable> fatalErrorHandler) {
+        this.logService = logService;
+        this.shardCount = shardCount;
+        this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    int getShardIndex(PartitionId partitionId) {
+        return partitionId.getShardIndex(shardCount);
+    }
+
+    /** Returns the result of {@link LogService#appendBatch}. */
+    @Nullable
+    CompletableFuture<Void> appendBatch(
+            PartitionId partitionId, ByteBuf records, boolean waitsForIsr, int timeoutMs, PartitionAppend append) {
+        try {
+            return logService.appendBatch(partitionId, LogPosition.NO_EPOCH, records, waitsForIsr, timeoutMs, append);
+        } catch (RuntimeException | Error e) {
+            // The log may be half changed, and Netty would only log an exception in a channel handler.
+            fatalErrorHandler.accept(e);
+            return null;
+        }
+    }
+}
