@@ -47,7 +47,8 @@ public interface LocalLog {
      */
     List<EpochStart> getEpochs();
 
-    /** Returns the highest offset known to be committed: at least the start offset. A restart may lower it. */
+    /** Returns the highest offset known to be committed: at least the start offset. A restart may lower it by the last second, or by the
+     * last 40 ms on an idle shard. */
     long getHighWatermark();
 
     /** Raises the high watermark to {@code offset}, at most the end offset. A lower value has no effect. */

@@ -72,6 +72,17 @@ class LogStoreTest {
     }
 
     @Test
+    void storesTheHighWatermarkOfTheLastBatchWhenTheShardIsIdle() throws IOException {
+        fixture.appendSynced(3, 10);
+        fixture.log.advanceHighWatermark(3);
+        fixture.simulation.runFor(Duration.ofMillis(100));
+
+        fixture.restartNode();
+
+        assertThat(fixture.log.getHighWatermark()).isEqualTo(3);
+    }
+
+    @Test
     void pacesSyncs() {
         fixture.store.setSyncIntervalNanos(Duration.ofMillis(50).toNanos());
         fixture.appendSynced(5, 10);

@@ -58,6 +58,10 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     private boolean hasUnsealedChanges;
     private boolean isDeleted;
+    private boolean isHighWatermarkQueued;
+
+    /** The high watermark in the last WAL record of this process. */
+    private long writtenHighWatermark;
 
     DiskLocalLog(
             StorageConfig config,
@@ -141,7 +145,11 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     @Override
     public void advanceHighWatermark(long offset) {
+        long previousOffset = state.getHighWatermark();
         state.advanceHighWatermark(Math.min(offset, pendingCutOffset));
+        if (state.getHighWatermark() > previousOffset && !isHighWatermarkQueued) {
+            isHighWatermarkQueued = owner.queueHighWatermarkWrite(this::writeHighWatermark);
+        }
     }
 
     @Override
@@ -353,6 +361,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
                 state.addEpochMarker(epoch);
             }
             case LogChange.CloseSegment() -> closeOpenSegment();
+            case LogChange.HighWatermark(long offset) -> state.advanceHighWatermark(offset);
             case LogChange.Truncate truncate -> {
                 cutTailIndex(truncate.position().endOffset());
                 deleteFiles(state.truncateTo(truncate.position(), truncate.reopened()), false);
@@ -408,9 +417,19 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         }
         long position = wal.appendBatch(
                 logId, state.getHighWatermark(), source, index, state.getEndOffset(), state.getLastEpoch());
+        writtenHighWatermark = state.getHighWatermark();
         applyBatch(position, wal.getCachedPosition());
         tailIndex.addUnsealedBytes(sizeBytes);
         markChanged();
+    }
+
+    /** Nothing waits for this record, so it does not count as a change of the synced position. */
+    private void writeHighWatermark() {
+        isHighWatermarkQueued = false;
+        if (!isDeleted && state.getHighWatermark() != writtenHighWatermark) {
+            writtenHighWatermark = state.getHighWatermark();
+            owner.appendChange(logId, new LogChange.HighWatermark(writtenHighWatermark));
+        }
     }
 
     private void commitChange(LogChange change) {

@@ -29,6 +29,9 @@ sealed interface LogChange {
 
     record Delete() implements LogChange {}
 
+    /** Each batch carries the high watermark too, but not the one that commits the last batch. */
+    record HighWatermark(long offset) implements LogChange {}
+
     /** Returns the WAL form: the log id, a type byte and the fields. */
     static byte[] encodeChange(int logId, LogChange change) {
         ByteBuf output = Unpooled.buffer(32).writeInt(logId);
@@ -50,6 +53,7 @@ sealed interface LogChange {
             }
             case DeleteSegments(long offset) -> output.writeByte(6).writeLong(offset);
             case Delete() -> output.writeByte(7);
+            case HighWatermark(long offset) -> output.writeByte(9).writeLong(offset);
         }
         return ByteBufUtil.getBytes(output);
     }
@@ -66,6 +70,7 @@ sealed interface LogChange {
             case 6 -> new DeleteSegments(input.readLong());
             case 7 -> new Delete();
             case 8 -> new Reset(readPosition(input), ProducerCodec.readTable(input, ProducerCodec.VERSION));
+            case 9 -> new HighWatermark(input.readLong());
             default -> throw new CorruptDataException("A log change has an unknown type=" + type);
         };
     }

@@ -36,4 +36,7 @@ interface LogOwner {
 
         void notifySynced();
     }
+
+    /** Runs {@code write} later and returns true, except during replay; see {@link DeferredWrites}. */
+    boolean queueHighWatermarkWrite(Runnable write);
 }

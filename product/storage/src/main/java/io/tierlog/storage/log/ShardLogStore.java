@@ -49,6 +49,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     private final Path logsDirectory;
     private final WalFiles walFiles;
     private final WalCheckpointer checkpointer;
+    private final DeferredWrites deferredWrites;
     private final LongAdder refusalCount;
     private final NavigableMap<PartitionId, DiskLocalLog> logs = new TreeMap<>();
     private final AtomicLong logBytes = new AtomicLong();
@@ -113,6 +114,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
                 paths.salt(),
                 config.segmentFiles().ioBufferBytes(),
                 this);
+        deferredWrites = new DeferredWrites(loop, wal::getEndPosition);
         segmentWriter = new SegmentFileWriter(segmentIo, config.segmentFiles().maxOpenFiles());
         flusher = new SegmentFlusher(
                 config,
@@ -346,6 +348,14 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         if (wal.hasQueuedChanges()) {
             flusher.flushBelow(wal.getEndPosition());
         }
+    }
+
+    @Override
+    public boolean queueHighWatermarkWrite(Runnable write) {
+        if (isStarted) {
+            deferredWrites.addWrite(write);
+        }
+        return isStarted;
     }
 
     @Override
