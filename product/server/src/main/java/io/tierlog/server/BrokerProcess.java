@@ -131,7 +131,7 @@ public final class BrokerProcess implements AutoCloseable {
                 server.createDescriptions(metadata, firstShard),
                 environment.clock(),
                 descriptionExchange);
-        http.setReadinessCheck(monitor::checkReadiness);
+        http.setReadinessCheck(() -> broker.getHealth().findFailure().or(monitor::checkReadiness));
         resources.push(() -> http.setReadinessCheck(() -> Optional.of("the broker is stopping")));
         LOG.info(
                 "Broker {} serves clients on {} with shard.count={}",

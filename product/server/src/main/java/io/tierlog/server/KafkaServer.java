@@ -129,6 +129,7 @@ final class KafkaServer {
                 logService,
                 broker.getControllerClient()::describeControllers,
                 broker.getTiering()::getStatus,
+                broker.getHealth()::getUnreachableBrokerIds,
                 diskUsage,
                 environment.metrics(),
                 administrationWorker);
@@ -137,16 +138,17 @@ final class KafkaServer {
     private KafkaListener.Shard createShard(
             LogService logService, BackgroundRequests largeRequests, BackgroundRequests scanningRequests) {
         ShardMetadata metadata = createMetadata(logService);
+        RequestDispatcher dispatcher = new RequestDispatcher(
+                metadata,
+                createApiTable(metadata, logService),
+                createOperatorHandler(metadata, logService),
+                new BatchAppender(logService, config.shardCount(), environment.fatalErrorHandler()),
+                quotas,
+                largeRequests,
+                scanningRequests);
+        EventLoop loop = logService.getEventLoop();
         return new KafkaListener.Shard(
-                logService.getEventLoop(),
-                new RequestDispatcher(
-                        metadata,
-                        createApiTable(metadata, logService),
-                        createOperatorHandler(metadata, logService),
-                        new BatchAppender(logService, config.shardCount(), environment.fatalErrorHandler()),
-                        quotas,
-                        largeRequests,
-                        scanningRequests));
+                loop, new ClientRedirection(dispatcher, broker.getHealth(), environment.random(), loop));
     }
 
     /** The queue has an event loop of its own, on which no record is written or fetched. */

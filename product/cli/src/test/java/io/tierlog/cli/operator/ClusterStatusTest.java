@@ -103,6 +103,7 @@ class ClusterStatusTest {
                         storeFailing,
                         List.of()),
                 List.of(new ReplicaStatus(new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0)),
+                List.of(),
                 new TreeMap<>());
     }
 

@@ -10,6 +10,7 @@ import java.util.SortedMap;
  *
  * @param diskTotalBytes the size of the file system that holds the data directory
  * @param tiering the upload backlog, the disk pressure and the last store error
+ * @param unreachableBrokerIds the active brokers whose replication port does not answer this one
  * @param metrics the current value of every metric of the broker, by name; those of the object store among them
  */
 public record BrokerDescription(
@@ -18,4 +19,5 @@ public record BrokerDescription(
         long diskUsableBytes,
         TieringStatus tiering,
         List<ReplicaStatus> replicas,
+        List<Integer> unreachableBrokerIds,
         SortedMap<String, Double> metrics) {}

@@ -20,6 +20,7 @@ public final class DescriptionOperations {
     private final LogService logService;
     private final Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses;
     private final Supplier<TieringStatus> tieringStatus;
+    private final Supplier<List<Integer>> unreachableBrokerIds;
     private final DiskUsage diskUsage;
     private final Metrics registry;
     private final Worker worker;
@@ -29,6 +30,7 @@ public final class DescriptionOperations {
             LogService logService,
             Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses,
             Supplier<TieringStatus> tieringStatus,
+            Supplier<List<Integer>> unreachableBrokerIds,
             DiskUsage diskUsage,
             Metrics registry,
             Worker worker) {
@@ -36,6 +38,7 @@ public final class DescriptionOperations {
         this.logService = logService;
         this.controllerStatuses = controllerStatuses;
         this.tieringStatus = tieringStatus;
+        this.unreachableBrokerIds = unreachableBrokerIds;
         this.diskUsage = diskUsage;
         this.registry = registry;
         this.worker = worker;
@@ -63,6 +66,7 @@ public final class DescriptionOperations {
                     space.usableBytes(),
                     tieringStatus.get(),
                     replicas,
+                    unreachableBrokerIds.get(),
                     metrics);
         });
     }

@@ -136,7 +136,9 @@ public record ClusterStatus(
                 .toList();
         ClockStatus clocks = ClockStatus.fromDescriptions(cluster, descriptions);
         List<Problem> problems = Stream.concat(
-                        HealthCheck.findProblems(cluster, brokers, errors, topics).stream(),
+                        Stream.concat(
+                                HealthCheck.findProblems(cluster, brokers, errors, topics).stream(),
+                                PeerReachability.findProblems(descriptions).stream()),
                         clocks.findProblems().stream())
                 .toList();
         return new ClusterStatus(

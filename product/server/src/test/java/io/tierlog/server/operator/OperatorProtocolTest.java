@@ -48,6 +48,7 @@ class OperatorProtocolTest {
                 5,
                 new TieringStatus(1, 2, 3, 0.5f, false, -1, "timeout", 4, true, List.of("key")),
                 List.of(new ReplicaStatus(partitionId, true, 1, 2, 3, 4, 5, 6, 7)),
+                List.of(3),
                 new TreeMap<>(Map.of("count", 2.0)));
         OperatorRequest.DescribeBroker request = new OperatorRequest.DescribeBroker();
         assertThat(OperatorProtocol.decodeResponse(request, ByteBuffer.wrap(OperatorProtocol.encodeResult(expected))))

@@ -1,0 +1,69 @@
+package io.tierlog.server;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.health.BrokerHealth;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.server.network.ClientConnection;
+import io.tierlog.server.network.Exchange;
+import io.tierlog.server.network.RequestProcessor;
+import io.tierlog.server.network.ResponseWriter;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Makes the clients of a broker that is cut off from its cluster use another one. Its metadata still names it as leader and
+ * coordinator, and after an error stock clients query the same connection again, so that connection is closed instead. Owned by
+ * one event loop.
+ */
+final class ClientRedirection implements RequestProcessor {
+    /** The requests by which a client finds or keeps its leaders and coordinators. */
+    private static final Set<Short> DISCOVERY_KEYS = Set.of(
+            ApiKeys.METADATA.id,
+            ApiKeys.DESCRIBE_CLUSTER.id,
+            ApiKeys.DESCRIBE_TOPIC_PARTITIONS.id,
+            ApiKeys.FIND_COORDINATOR.id,
+            ApiKeys.HEARTBEAT.id,
+            ApiKeys.CONSUMER_GROUP_HEARTBEAT.id);
+
+    private final RequestProcessor dispatcher;
+    private final BrokerHealth health;
+    private final RandomGenerator random;
+    private final EventLoop loop;
+
+    ClientRedirection(RequestProcessor dispatcher, BrokerHealth health, RandomGenerator random, EventLoop loop) {
+        this.dispatcher = dispatcher;
+        this.health = health;
+        this.random = random;
+        this.loop = loop;
+    }
+
+    @Override
+    public Exchange parseRequest(ClientConnection connection, ByteBuf frame) {
+        if (!shouldRedirect(frame.getShort(frame.readerIndex()))) {
+            return dispatcher.parseRequest(connection, frame);
+        }
+        return new Exchange(connection) {
+            @Override
+            protected void start() {
+                // The connection is still reading its input during this call.
+                loop.execute(() -> {
+                    connection.close();
+                    markComplete();
+                });
+            }
+
+            @Override
+            protected void writeResponse(ResponseWriter writer) {}
+        };
+    }
+
+    /** If the other nodes may merely be down, half of the requests are answered, so that clients progress in both cases. */
+    private boolean shouldRedirect(short apiKeyId) {
+        return switch (health.getIsolation()) {
+            case NONE -> false;
+            case POSSIBLE -> DISCOVERY_KEYS.contains(apiKeyId) && random.nextBoolean();
+            case CERTAIN -> DISCOVERY_KEYS.contains(apiKeyId);
+        };
+    }
+}
