@@ -336,6 +336,7 @@ final class ActiveController implements BucketJobs.Host {
         return switch (request) {
             case ControllerRequest.AlterPartition _,
                     ControllerRequest.ResignLeadership _,
+                    ControllerRequest.RecordEpochStarts _,
                     ControllerRequest.ReportLog _ -> Priority.FAILOVER;
             case ControllerRequest.BeginUpload _,
                     ControllerRequest.AbortUpload _,

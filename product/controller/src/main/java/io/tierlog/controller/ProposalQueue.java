@@ -149,6 +149,8 @@ final class ProposalQueue {
     /** Counts the elements of a record that holds a list, so that many large requests cannot exceed the entry limit. */
     private static int estimateWeight(MetadataRecord record) {
         return switch (record) {
+            case MetadataRecord.CommittedLogsAdvanced advanced ->
+                advanced.entries().size();
             case MetadataRecord.PartitionsAdded added -> added.states().size();
             case MetadataRecord.AclsChanged changed ->
                 changed.addedAcls().size() + changed.removedAcls().size();

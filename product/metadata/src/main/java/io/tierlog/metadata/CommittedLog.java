@@ -6,19 +6,22 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a leader has reported as committed. It is kept outside the brokers' disks, so it exposes a rolled-back disk. It is a
- * lower bound, since reports are periodic.
+ * What the leaders of a partition have reported about its tail. It is kept outside the brokers' disks, so it exposes a
+ * rolled-back disk, and records that a later leader has replaced.
  *
- * @param epochs the most recent epochs that have records; the last entry is the reporting leader's epoch
- * @param endOffset the leader's high watermark
+ * @param epochs the most recent epochs that have records in the latest leader's log, and last that leader's own. A leader
+ *     commits nothing before its epoch is here, so a record that contradicts this list was never committed
+ * @param commitEpoch the epoch of the leader that reported {@code endOffset}
+ * @param endOffset a high watermark; it is a lower bound, since these reports are periodic
  */
-public record CommittedLog(List<EpochStart> epochs, long endOffset) {
-    public static final CommittedLog EMPTY = new CommittedLog(List.of(), 0);
+public record CommittedLog(List<EpochStart> epochs, int commitEpoch, long endOffset) {
+    public static final CommittedLog EMPTY = new CommittedLog(List.of(), LogPosition.NO_EPOCH, 0);
 
     private static final int MAX_EPOCH_COUNT = 32;
 
     /** Describes a leader's log, without the epochs that are empty or end at or below {@code remoteEndOffset}. */
-    public static CommittedLog fromMarkers(List<EpochStart> epochMarkers, long remoteEndOffset, long highWatermark) {
+    public static CommittedLog fromMarkers(
+            List<EpochStart> epochMarkers, long remoteEndOffset, LogPosition committedEnd) {
         List<EpochStart> epochs = new ArrayList<>();
         for (int index = 0; index < epochMarkers.size(); index++) {
             EpochStart marker = epochMarkers.get(index);
@@ -29,17 +32,26 @@ public record CommittedLog(List<EpochStart> epochs, long endOffset) {
         }
         return new CommittedLog(
                 List.copyOf(epochs.subList(Math.max(0, epochs.size() - MAX_EPOCH_COUNT), epochs.size())),
-                highWatermark);
+                committedEnd.epoch(),
+                committedEnd.endOffset());
+    }
+
+    /** Returns the epoch of the latest leader that may have committed anything, except for a partition's first. */
+    public int getLastEpoch() {
+        return epochs.isEmpty() ? LogPosition.NO_EPOCH : epochs.getLast().epoch();
     }
 
     /** Returns the position that every log with all committed records has reached. */
     public LogPosition getEndPosition() {
-        return new LogPosition(
-                epochs.isEmpty() ? LogPosition.NO_EPOCH : epochs.getLast().epoch(), endOffset);
+        return new LogPosition(commitEpoch, endOffset);
     }
 
-    /** Returns {@code other} if it is a later report than this one, and otherwise this one. */
-    public CommittedLog selectLater(CommittedLog other) {
-        return other.getEndPosition().compareTo(getEndPosition()) > 0 ? other : this;
+    /** Returns the later epochs and the later commit of both reports. */
+    public CommittedLog mergeReport(CommittedLog other) {
+        CommittedLog laterCommit = other.getEndPosition().compareTo(getEndPosition()) > 0 ? other : this;
+        CommittedLog laterEpochs = other.getLastEpoch() == getLastEpoch()
+                ? laterCommit
+                : other.getLastEpoch() > getLastEpoch() ? other : this;
+        return new CommittedLog(laterEpochs.epochs, laterCommit.commitEpoch, laterCommit.endOffset);
     }
 }

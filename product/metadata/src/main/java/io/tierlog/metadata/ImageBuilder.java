@@ -128,8 +128,8 @@ final class ImageBuilder {
                         .forEach(entry -> committedLogs = committedLogs.plus(entry.partitionId(), entry.log()));
             case MetadataRecord.AssignmentsAdopted adopted ->
                 restoreState = Objects.requireNonNull(restoreState).withAssignments(adopted);
-            case MetadataRecord.RestoredBrokerDamaged(int brokerId) ->
-                restoreState = Objects.requireNonNull(restoreState).withDamagedBroker(brokerId);
+            case MetadataRecord.DirectoryReturned returned ->
+                restoreState = Objects.requireNonNull(restoreState).withFirstStart(returned);
             case MetadataRecord.DeletionsConfirmed confirmed ->
                 confirmed.deletionIds().forEach(this::confirmDeletion);
             case MetadataRecord.DeletionEnabled _ -> deletionQueue = deletionQueue.withEnabled(true);

@@ -96,11 +96,11 @@ public sealed interface MetadataRecord {
     record CommittedLogsAdvanced(List<CommittedLogEntry> entries) implements MetadataRecord {}
 
     /** Ends the adoption of an {@link AssignmentSnapshot}, whose other records precede it in the same entry. */
-    record AssignmentsAdopted(int generation, long index, List<ReplicaDirectory> directories)
+    record AssignmentsAdopted(int generation, long index, List<ReplicaDirectory> directories, List<UUID> topicIds)
             implements MetadataRecord {}
 
-    /** Adds a broker to {@link RestoreState#damagedBrokerIds}. */
-    record RestoredBrokerDamaged(int brokerId) implements MetadataRecord {}
+    /** The first registration of a directory after a restore. */
+    record DirectoryReturned(ReplicaDirectory directory, boolean damaged) implements MetadataRecord {}
 
     record DeletionsConfirmed(List<Long> deletionIds) implements MetadataRecord {}
 

@@ -368,7 +368,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         return new LogComparison(log, partition, cluster.getImage().getCommittedLog(log.getPartitionId()));
     }
 
-    /** Returns whether the log may be reset. Otherwise it copies segments first, and then starts the role again. */
+    /** Returns whether the log may be reset or cut. Otherwise it copies segments first, and then starts the role again. */
     private boolean retainIrreplaceableSegments() {
         int leaderEpoch = getState().leaderEpoch();
         if (retentionEpoch == leaderEpoch) {
@@ -395,8 +395,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     }
 
     /**
-     * Starts to upload the log if a recovery has chosen it. Returns false if a suffix that the committed history has
-     * replaced must be cut first; the role then starts again.
+     * Starts to upload the log if a recovery has chosen it. Returns false if a suffix that the recovery skips
+     * must be retained and cut first; the role then starts again.
      */
     private boolean prepareRecoveryUpload(PartitionState state) {
         TailRecovery recovery = state.recovery();
@@ -406,6 +406,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         long endOffset = recovery.gap().startOffset();
         LocalSegment lastSegment = log.findSegment(endOffset - 1);
         if (lastSegment != null && lastSegment.getEndOffset() > endOffset) {
+            if (!retainIrreplaceableSegments()) {
+                return false;
+            }
             awaitLogChange(
                     log.truncate(new LogPosition(lastSegment.getEpoch(), endOffset)), this::startRole, failure -> {
                         LOG.warn(

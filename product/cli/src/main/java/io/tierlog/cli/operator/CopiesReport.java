@@ -67,7 +67,7 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
                                 copy.recoverableEndOffset() - 1, copy.position().epoch())
                 : "nothing beyond the bucket";
         return copy.position().endOffset() > copy.recoverableEndOffset()
-                ? "%s; its further records, up to offset %d, are damaged or do not continue the history"
+                ? "%s; its further records, up to offset %d, are damaged or may have been replaced by a later leader, and stay on its disk"
                         .formatted(usablePart, copy.position().endOffset() - 1)
                 : usablePart;
     }

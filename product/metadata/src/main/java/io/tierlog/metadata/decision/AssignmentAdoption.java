@@ -43,11 +43,17 @@ final class AssignmentAdoption {
         Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
         snapshot.topics().forEach(topic -> adoptTopic(topic, changedStates));
         List<ReplicaDirectory> directories = RestoreState.listDirectories(snapshot.brokers());
-        entry.addRecord(new MetadataRecord.AssignmentsAdopted(snapshot.generation(), snapshot.index(), directories));
+        entry.addRecord(new MetadataRecord.AssignmentsAdopted(
+                snapshot.generation(),
+                snapshot.index(),
+                directories,
+                snapshot.topics().stream().map(TopicAssignment::topicId).toList()));
         changedStates.forEach((partitionId, state) -> {
             PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
             change.replaceRestoredState(state);
-            restore.damagedBrokerIds().forEach(change::removeEligibility);
+            restore.firstStarts().stream()
+                    .filter(start -> start.damaged() && directories.contains(start.directory()))
+                    .forEach(start -> change.removeEligibility(start.directory().brokerId()));
             directories.stream()
                     .filter(directory -> !entry.isRegisteredDirectory(directory))
                     .forEach(change::suspendEligibility);

@@ -63,10 +63,11 @@ final class BrokerDecisions {
                 previous != null && previous.drained())));
 
         RestoreState restore = image.restoreState();
-        if (start.allReplicasDamaged()
-                && restore != null
-                && !restore.damagedBrokerIds().contains(brokerId)) {
-            entry.addRecord(new MetadataRecord.RestoredBrokerDamaged(brokerId));
+        ReplicaDirectory directory = new ReplicaDirectory(brokerId, start.directoryId());
+        if (restore != null
+                && restore.firstStarts().stream()
+                        .noneMatch(first -> first.directory().equals(directory))) {
+            entry.addRecord(new MetadataRecord.DirectoryReturned(directory, start.allReplicasDamaged()));
         }
         Set<PartitionId> damagedPartitions = new HashSet<>(start.damagedPartitions());
         changePartitions(brokerId, change -> {
@@ -74,7 +75,7 @@ final class BrokerDecisions {
             if (previous != null && !previous.directoryId().equals(start.directoryId())) {
                 change.suspendEligibility(new ReplicaDirectory(brokerId, previous.directoryId()));
             }
-            change.resumeEligibility(new ReplicaDirectory(brokerId, start.directoryId()));
+            change.resumeEligibility(directory);
             if (previous == null || start.allReplicasDamaged() || damagedPartitions.contains(change.getPartitionId())) {
                 change.removeEligibility(brokerId);
             } else {

@@ -22,7 +22,7 @@ final class CompletenessChecks {
     CommittedLog getCommittedLog(PartitionId partitionId) {
         return entry.getImage()
                 .getCommittedLog(partitionId)
-                .selectLater(entry.getInputs().logReports().getCommittedLog(partitionId));
+                .mergeReport(entry.getInputs().logReports().getCommittedLog(partitionId));
     }
 
     /** Returns whether a log at {@code position} is rolled back or has never caught up. */
@@ -78,10 +78,8 @@ final class CompletenessChecks {
         RestoreState restore = entry.getImage().restoreState();
         return restore == null
                 ? 0
-                : restore.directories().stream()
+                : restore.listMissingDirectories().stream()
                         .filter(directory -> !isAwaited(directory.brokerId()))
-                        .filter(directory -> !entry.isRegisteredDirectory(directory)
-                                || restore.damagedBrokerIds().contains(directory.brokerId()))
                         .count();
     }
 

@@ -78,6 +78,22 @@ final class Elections {
         }
     }
 
+    void recordEpochStarts(List<MetadataRecord.CommittedLogEntry> reports) {
+        List<MetadataRecord.CommittedLogEntry> entries = new ArrayList<>();
+        for (MetadataRecord.CommittedLogEntry report : reports) {
+            Partition partition = entry.getImage().getPartition(report.partitionId());
+            if (partition != null
+                    && partition.state().leaderEpoch() == report.log().getLastEpoch()) {
+                entries.add(new MetadataRecord.CommittedLogEntry(
+                        report.partitionId(),
+                        checks.getCommittedLog(report.partitionId()).mergeReport(report.log())));
+            }
+        }
+        if (!entries.isEmpty()) {
+            entry.addRecord(new MetadataRecord.CommittedLogsAdvanced(entries));
+        }
+    }
+
     void resignLeadership(PartitionId partitionId, int leaderEpoch) {
         Partition partition = entry.requireWritableLeader(partitionId, leaderEpoch);
         PartitionState state = partition.state();

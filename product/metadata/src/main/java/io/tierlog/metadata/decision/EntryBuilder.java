@@ -192,6 +192,7 @@ public final class EntryBuilder {
             case ControllerRequest.DescribeCopies describe -> {
                 return recovery.describeCopies(describe.partitionId());
             }
+            case ControllerRequest.RecordEpochStarts starts -> elections.recordEpochStarts(starts.entries());
             case ControllerRequest.ReportCommittedLogs report ->
                 entry.getInputs().logReports().addCommittedLogs(report);
             case ControllerRequest.AttachSegments attach -> {
@@ -224,7 +225,12 @@ public final class EntryBuilder {
             }
             case ControllerRequest.SkipUploads skip -> uploads.skipUploads(skip);
             case ControllerRequest.SupersedeRecords supersede -> uploads.supersedeRecords(supersede);
-            case ControllerRequest.CreatePartitions create -> topics.createPartitions(create);
+            case ControllerRequest.CreatePartitions create -> {
+                int previousCount =
+                        entry.requireTopic(create.topicId()).partitions().size();
+                topics.createPartitions(create);
+                recovery.skipOffsetsOfLostPartitions(create.topicId(), previousCount);
+            }
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(alter);
             case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(delete.topicId());
             case ControllerRequest.EnableDeletion _ -> entry.addRecord(new MetadataRecord.DeletionEnabled());

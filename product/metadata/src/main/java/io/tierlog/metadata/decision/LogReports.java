@@ -33,7 +33,7 @@ public final class LogReports {
 
     public void addCommittedLogs(ControllerRequest.ReportCommittedLogs report) {
         report.entries()
-                .forEach(entry -> committedLogs.merge(entry.partitionId(), entry.log(), CommittedLog::selectLater));
+                .forEach(entry -> committedLogs.merge(entry.partitionId(), entry.log(), CommittedLog::mergeReport));
     }
 
     CommittedLog getCommittedLog(PartitionId partitionId) {
@@ -47,12 +47,9 @@ public final class LogReports {
         while (epochCount < MAX_EPOCHS_PER_ENTRY && !committedLogs.isEmpty()) {
             Map.Entry<PartitionId, CommittedLog> report = committedLogs.pollFirstEntry();
             PartitionId partitionId = report.getKey();
-            CommittedLog log = report.getValue();
-            if (image.getPartition(partitionId) != null
-                    && log.getEndPosition()
-                                    .compareTo(
-                                            image.getCommittedLog(partitionId).getEndPosition())
-                            > 0) {
+            CommittedLog recordedLog = image.getCommittedLog(partitionId);
+            CommittedLog log = recordedLog.mergeReport(report.getValue());
+            if (image.getPartition(partitionId) != null && !log.equals(recordedLog)) {
                 entries.add(new MetadataRecord.CommittedLogEntry(partitionId, log));
                 epochCount += log.epochs().size();
             }

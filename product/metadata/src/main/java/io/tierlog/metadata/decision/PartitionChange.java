@@ -198,6 +198,11 @@ final class PartitionChange {
 
     /** Gives up the records above the remote end offset, so that every remaining record is uploaded. */
     void abandonTail() {
+        if (!isr.isEmpty()) {
+            // Only a partition that is created in the same entry has a writable leader here.
+            setIsr(List.of(), minIsrSize);
+            setLeader(NO_LEADER, false);
+        }
         discardEligibility();
         if (recovery != null) {
             // A new leader epoch ends the uploads.

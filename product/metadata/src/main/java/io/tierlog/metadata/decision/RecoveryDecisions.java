@@ -2,7 +2,6 @@ package io.tierlog.metadata.decision;
 
 import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 
-import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -12,11 +11,13 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.metadata.rpc.PartitionCopies.LogCopy;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -53,11 +54,7 @@ final class RecoveryDecisions {
         List<LogCopy> copies = entry.listReports(partitionId).stream()
                 .map(report -> new LogCopy(
                         report.brokerId(), report.position(), Math.max(remoteEndOffset, report.recoverableEndOffset())))
-                // Beyond the committed offset, a later epoch has replaced the records of an earlier one that it lacks.
-                .sorted(Comparator.comparingLong(
-                                (LogCopy copy) -> Math.min(copy.recoverableEndOffset(), committedEndOffset))
-                        .thenComparing(copy -> new LogPosition(copy.position().epoch(), copy.recoverableEndOffset()))
-                        .reversed())
+                .sorted(Comparator.comparingLong(LogCopy::recoverableEndOffset).reversed())
                 .toList();
         List<Integer> runningReplicas = entry.filterActiveBrokers(state.replicas());
         return new PartitionCopies(
@@ -113,6 +110,20 @@ final class RecoveryDecisions {
         long remoteEndOffset = partition.remoteLog().endOffset();
         if (recovery != null && remoteEndOffset >= recovery.gap().startOffset()) {
             recordGap(partitionId, recovery.gap().endOffset());
+        }
+    }
+
+    /**
+     * Starts the partitions from {@code firstIndex} on above a gap, if a restore may have missed earlier partitions with their
+     * ids. Those had no uploaded segment, so their offsets began at 0.
+     */
+    void skipOffsetsOfLostPartitions(UUID topicId, int firstIndex) {
+        RestoreState restore = entry.getImage().restoreState();
+        List<Partition> partitions = entry.requireTopic(topicId).partitions();
+        for (int index = firstIndex; restore != null && index < partitions.size(); index++) {
+            if (restore.mayLackPartition(topicId, partitions.get(index).state().minIsrSize())) {
+                recordGap(new PartitionId(topicId, index), PartitionState.OFFSET_CEILING_DISTANCE);
+            }
         }
     }
 

@@ -63,11 +63,7 @@ public final class Restoration {
                 TreePMap.empty(),
                 snapshot.accessControl(),
                 snapshot.committedLogs(),
-                new RestoreState(
-                        snapshot.generation(),
-                        snapshot.position().index(),
-                        RestoreState.listDirectories(snapshot.brokers().values()),
-                        List.of()));
+                RestoreState.fromSnapshot(snapshot));
         for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
             image = image.applyEntry(image.position(), UnknownPartitions.createRecords(image, found.getKey()));
             image = extendChain(image, found.getKey(), found.getValue());

@@ -58,8 +58,8 @@ public sealed interface ControllerRequest<R> {
      * following. Reports are input to an election and are not stored; the replica repeats them while the state lasts.
      * A broker also reports a log that the assignment does not give it.
      *
-     * @param recoverableEndOffset the exclusive end of the intact records that continue the remote chain and do not
-     *     contradict the {@link io.tierlog.metadata.CommittedLog}
+     * @param recoverableEndOffset the exclusive end of the intact records that continue the remote chain and cannot
+     *     have been replaced by a later leader
      * @param damaged a segment above the remote end offset is damaged
      */
     record ReportLog(
@@ -77,6 +77,9 @@ public sealed interface ControllerRequest<R> {
      * leader repeats its report until an image has it.
      */
     record ReportCommittedLogs(List<MetadataRecord.CommittedLogEntry> entries) implements ControllerRequest<Done> {}
+
+    /** Records the epochs of new leaders at once. An entry whose last epoch is not the current leader epoch is ignored. */
+    record RecordEpochStarts(List<MetadataRecord.CommittedLogEntry> entries) implements ControllerRequest<Done> {}
 
     /** Changes nothing. Rejected if the partition has a writable leader. */
     record DescribeCopies(PartitionId partitionId) implements ControllerRequest<PartitionCopies> {}

@@ -142,6 +142,37 @@ class SurvivingCopiesTest {
         assertThat(cluster.getState(successor).eligibleReplicas()).hasSize(3);
     }
 
+    @Test
+    void addsPartitionsAboveAGapWhileARestoreMayHaveMissedThem() {
+        UUID directoryId = cluster.image.getBroker(2).directoryId();
+        restoreSnapshot(cluster.image, Map.of());
+        cluster.eraseBrokers(1, 2);
+        cluster.restartBrokers(3, 4, 5, 6);
+
+        PartitionId doubtfulPartition = addPartition(partition.topicId());
+
+        assertThat(cluster.getRemoteLog(doubtfulPartition).gaps())
+                .containsExactly(new OffsetRange(0, PartitionState.OFFSET_CEILING_DISTANCE));
+        assertThat(cluster.getState(doubtfulPartition).hasWritableLeader()).isFalse();
+        cluster.runOperation(entry -> entry.confirmSnapshot(Long.MAX_VALUE));
+        assertThat(cluster.getState(doubtfulPartition).hasWritableLeader()).isTrue();
+        assertThat(cluster.getRemoteLog(
+                                addPartition(cluster.createTopic("new", 1, 3).topicId()))
+                        .gaps())
+                .isEmpty();
+
+        startWithDirectory(2, directoryId);
+        cluster.eraseBrokers(3, 4);
+        assertThat(cluster.getRemoteLog(addPartition(partition.topicId())).gaps())
+                .isEmpty();
+    }
+
+    private PartitionId addPartition(UUID topicId) {
+        int index = cluster.image.getTopic(topicId).partitions().size();
+        cluster.sendRequest(new ControllerRequest.CreatePartitions(topicId, index + 1, List.of(), false));
+        return new PartitionId(topicId, index);
+    }
+
     private void loseAllDisks() {
         cluster.setStatus(Status.FENCED, 1, 2, 3);
         cluster.eraseBrokers(1, 2, 3);
@@ -153,7 +184,7 @@ class SurvivingCopiesTest {
 
     private void recordCommit(int epoch, long endOffset) {
         cluster.sendRequest(new ControllerRequest.ReportCommittedLogs(List.of(new MetadataRecord.CommittedLogEntry(
-                partition, new CommittedLog(List.of(new EpochStart(epoch, 0)), endOffset)))));
+                partition, new CommittedLog(List.of(new EpochStart(epoch, 0)), epoch, endOffset)))));
         cluster.runOperation(EntryBuilder::recordCommittedLogs);
     }
 

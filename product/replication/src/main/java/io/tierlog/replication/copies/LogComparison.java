@@ -2,9 +2,12 @@ package io.tierlog.replication.copies;
 
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
@@ -24,7 +27,7 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
                 brokerId,
                 brokerEpoch,
                 new LogPosition(log.getLastEpoch(), log.getEndOffset()),
-                findRecoverableEndOffset(),
+                Math.min(findContinuationEndOffset(), findProvenEndOffset()),
                 log.getSegments().stream()
                         .anyMatch(segment -> segment.isDamaged() && segment.getEndOffset() > remoteEndOffset));
     }
@@ -35,10 +38,15 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
      */
     List<LocalSegment> listIrreplaceableSegments() {
         RemoteLog remoteLog = partition.remoteLog();
+        List<OffsetRange> gaps = new ArrayList<>(remoteLog.gaps());
+        TailRecovery recovery = partition.state().recovery();
+        if (recovery != null) {
+            gaps.add(recovery.gap());
+        }
         List<LocalSegment> segments = new ArrayList<>();
         for (LocalSegment segment : log.getSegments()) {
             long divergenceOffset = findDivergenceOffset(segment);
-            boolean isSkipped = remoteLog.gaps().stream()
+            boolean isSkipped = gaps.stream()
                     .anyMatch(gap -> segment.getStartOffset() < gap.endOffset()
                             && (segment.getEndOffset() > gap.startOffset() || divergenceOffset != NO_DIVERGENCE));
             if (segment.getEndOffset() > remoteLog.logStartOffset()
@@ -49,8 +57,22 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
         return segments;
     }
 
+    /**
+     * Returns the offset from which an unknown leader may have replaced this log's records. After a restore, and until the
+     * first new leader, the metadata lacks the epochs that began after the snapshot.
+     */
+    private long findProvenEndOffset() {
+        int knownEpoch = Math.max(log.getLastEpoch(), committedLog.getLastEpoch());
+        return knownEpoch
+                        >= PartitionState.getFirstLeaderEpoch(
+                                PartitionState.getGeneration(partition.state().leaderEpoch()))
+                ? Long.MAX_VALUE
+                : Math.max(
+                        partition.remoteLog().endOffset(), Math.max(log.getHighWatermark(), committedLog.endOffset()));
+    }
+
     /** Returns the exclusive end of the intact records that can extend the remote chain, or the chain's end. */
-    private long findRecoverableEndOffset() {
+    private long findContinuationEndOffset() {
         LogPosition remoteEnd = partition.remoteLog().getEndPosition();
         long endOffset = remoteEnd.endOffset();
         LocalSegment previous = log.findSegment(endOffset - 1);
@@ -88,8 +110,7 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
                 segment.getStartOffset(),
                 Math.min(segment.getEndOffset(), remoteLog.endOffset()));
         // The committed log says nothing about epochs after its report.
-        return offset != NO_DIVERGENCE
-                        || segment.getEpoch() > committedLog.getEndPosition().epoch()
+        return offset != NO_DIVERGENCE || segment.getEpoch() > committedLog.getLastEpoch()
                 ? offset
                 : findOtherEpoch(
                         committedLog.epochs(),

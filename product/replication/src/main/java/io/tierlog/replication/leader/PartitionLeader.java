@@ -47,6 +47,7 @@ public final class PartitionLeader implements Leadership {
     private Topic topic;
     private long remoteEndOffset;
     private boolean proposalInFlight;
+    private boolean epochStartInFlight;
     private boolean tickRequested;
     private boolean resignedInTick;
     private boolean stopped;
@@ -218,6 +219,7 @@ public final class PartitionLeader implements Leadership {
         log.appendEpochMarker(leaderEpoch);
         // Only committed records are uploaded, and a restart may have left the high watermark below them.
         log.advanceHighWatermark(remoteEndOffset);
+        recordEpochStart();
         awaitStoredAssignment();
         requestTick();
     }
@@ -326,10 +328,8 @@ public final class PartitionLeader implements Leadership {
 
     /** Moves the high watermark to the lowest offset that the leader and every required follower have synced. */
     public void advanceHighWatermark() {
-        boolean wasEpochMarkerCommitted = isEpochMarkerCommitted();
-        long offset = stopped
-                        || !(wasEpochMarkerCommitted
-                                || isStoredReplica(commitState.getState().leaderId()))
+
+        long offset = stopped || !(isEpochMarkerCommitted() || isEpochDurable())
                 ? CommitState.NO_COMMIT
                 : commitState.advanceHighWatermark(log.getSyncedPosition(), log.getHighWatermark());
         if (offset == CommitState.NO_COMMIT) {
@@ -337,9 +337,7 @@ public final class PartitionLeader implements Leadership {
         }
         stalledTicks = 0;
         log.advanceHighWatermark(offset);
-        if (!wasEpochMarkerCommitted && commitState.getRequiredFollowers().length < commitState.getFollowers().length) {
-            committedLogReporter.recordEpochStart(log);
-        }
+
         for (FollowerProgress follower : commitState.getFollowers()) {
             FollowerLink link = follower.getLink();
             if (link != null) {
@@ -364,6 +362,22 @@ public final class PartitionLeader implements Leadership {
         long confirmedProbe = commitState.getConfirmedProbe(probes.getLastProbe());
         while (!confirmations.isEmpty() && confirmations.getFirst().probe() <= confirmedProbe) {
             confirmations.removeFirst().result().complete(null);
+        }
+    }
+
+    /** Returns whether a restore would find this replica, and a recovery would know which records this epoch replaces. */
+    private boolean isEpochDurable() {
+        return isStoredReplica(commitState.getState().leaderId())
+                && committedLogReporter.isEpochStartRecorded(log.getPartitionId(), leaderEpoch);
+    }
+
+    private void recordEpochStart() {
+        if (!epochStartInFlight && !committedLogReporter.isEpochStartRecorded(log.getPartitionId(), leaderEpoch)) {
+            epochStartInFlight = true;
+            committedLogReporter.recordEpochStart(log, remoteEndOffset, () -> {
+                epochStartInFlight = false;
+                advanceHighWatermark();
+            });
         }
     }
 
@@ -402,6 +416,8 @@ public final class PartitionLeader implements Leadership {
         advanceHighWatermark();
         if (isEpochMarkerCommitted()) {
             committedLogReporter.recordCommit(log);
+        } else {
+            recordEpochStart();
         }
         boolean commitPending = !isEpochMarkerCommitted() || log.getHighWatermark() < log.getEndOffset();
         stalledTicks = commitPending && hasMinimumIsr() ? stalledTicks + 1 : 0;
