@@ -240,7 +240,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 result.getMaxBytes() / partitionSet.getRoundPartitionCount(),
                 Math.min(MIN_COLD_READ_BYTES, result.getMaxBytes()));
         int readBytes = Math.max(Math.min(position.maxBytes(), shareBytes), 1);
-        PendingColdReads.Read read = coldReads.getRead(partitionSet.getClient(), current, offset, readBytes);
+        PendingColdReads.Read read = coldReads.getRead(partitionSet.getClient(), this, current, offset, readBytes);
         result.markBacklogged();
         int sizeBytes = read.getSizeBytes(maxBytes);
         if (sizeBytes == 0) {

@@ -7,6 +7,7 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.tiering.read.ColdReadResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,26 +27,39 @@ final class PendingColdReads {
     /** A result of about this size counts as full even if the client accepts more. */
     private static final int FULL_RESULT_BYTES = 1 << 20;
 
-    private record Key(ReadClient client, PartitionId partitionId, long offset) {}
+    private record Key(String clientKey, PartitionId partitionId, long offset) {}
 
     private final EventLoop loop;
 
     private final Map<Key, Read> reads = new LinkedHashMap<>();
+
+    /** The latest read of each share key, which another connection takes over once the requesting session has closed. */
+    private final Map<Key, Read> readsByShareKey = new HashMap<>();
 
     PendingColdReads(EventLoop loop) {
         this.loop = loop;
     }
 
     /** Returns the client's read at {@code offset}, and starts one for up to {@code maxBytes} if there is none. */
-    Read getRead(ReadClient client, ServedPartition partition, long offset, int maxBytes) {
-        Key key = new Key(client, partition.getPartitionId(), offset);
+    Read getRead(ReadClient client, PartitionFetcher fetcher, ServedPartition partition, long offset, int maxBytes) {
+        Key key = new Key(client.connectionKey(), partition.getPartitionId(), offset);
         Read read = reads.get(key);
         if (read == null) {
-            Read newRead = new Read(key, partition, maxBytes);
-            reads.put(key, newRead);
-            loop.handleCompletion(newRead.future, newRead::completeRead, _ -> newRead.removeRead());
-            return newRead;
+            Key shareKey = new Key(client.shareKey(), partition.getPartitionId(), offset);
+            read = readsByShareKey.get(shareKey);
+            // Otherwise a client that reconnects would wait for the memory of the results that it left behind.
+            if (read != null && read.lastFetcher.isClosed()) {
+                reads.remove(read.key);
+                read.key = key;
+            } else {
+                Read newRead = new Read(key, shareKey, fetcher, partition, maxBytes);
+                readsByShareKey.put(shareKey, newRead);
+                loop.handleCompletion(newRead.future, newRead::completeRead, _ -> newRead.removeRead());
+                read = newRead;
+            }
+            reads.put(key, read);
         }
+        read.lastFetcher = fetcher;
         read.idleTicks = 0;
         return read;
     }
@@ -58,22 +72,24 @@ final class PendingColdReads {
 
     /** One read, from its request until a fetch takes its batches. */
     final class Read {
-        private final Key key;
+        private final Key shareKey;
         private final ServedPartition partition;
         private final int maxBytes;
         private final CompletableFuture<ColdReadResult> future;
         private final List<PartitionFetcher> waitingFetchers = new ArrayList<>(1);
+        private Key key;
+        private PartitionFetcher lastFetcher;
         private @Nullable ColdReadResult result;
         private int idleTicks;
         private boolean removed;
 
-        private Read(Key key, ServedPartition partition, int maxBytes) {
+        private Read(Key key, Key shareKey, PartitionFetcher fetcher, ServedPartition partition, int maxBytes) {
             this.key = key;
+            this.shareKey = shareKey;
+            this.lastFetcher = fetcher;
             this.partition = partition;
             this.maxBytes = maxBytes;
-            this.future = partition
-                    .getRecords()
-                    .readBatches(key.offset(), maxBytes, key.client().shareKey());
+            this.future = partition.getRecords().readBatches(key.offset(), maxBytes, shareKey.clientKey());
         }
 
         /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
@@ -104,7 +120,12 @@ final class PendingColdReads {
             // A fetch with tail partitions does not wait for a read, so every second one would return nothing here.
             if (nextOffset < partition.getRecords().getHighWatermark()
                     && partition.getRecords().findTailRange(nextOffset, 1) == null) {
-                getRead(key.client(), partition, nextOffset, nextMaxBytes);
+                getRead(
+                        new ReadClient(key.clientKey(), shareKey.clientKey()),
+                        lastFetcher,
+                        partition,
+                        nextOffset,
+                        nextMaxBytes);
             }
         }
 
@@ -143,6 +164,7 @@ final class PendingColdReads {
             }
             removed = true;
             reads.remove(key);
+            readsByShareKey.remove(shareKey, this);
             future.cancel(false);
             if (result != null) {
                 result.discardBatches();

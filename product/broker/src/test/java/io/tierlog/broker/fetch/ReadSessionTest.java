@@ -175,4 +175,22 @@ class ReadSessionTest extends FetchFixture {
         assertThat(getRead(startFetch(session)).records()).isEqualTo(partition.copyBatches(0, 1));
         assertThat(partition.coldReads).hasSize(1);
     }
+
+    @Test
+    void passesAColdReadToAnotherConnectionOfTheClientOnlyAfterItsSessionHasClosed() {
+        partition.appendBatch(10);
+        partition.commitBatches();
+        partition.tailStartOffset = 1;
+        ReadSession.FetchOptions immediate = new ReadSession.FetchOptions(1, 1 << 20, 0, false, "");
+        simulation.await(startFetch(openSession(0), immediate));
+        ReadSession closedSession = openSession(0);
+        simulation.await(startFetch(closedSession, immediate));
+        assertThat(partition.coldReads).hasSize(2);
+
+        closedSession.close();
+        partition.coldReads.getLast().complete(partition.copyBatches(0, 1));
+
+        assertThat(getRead(startFetch(openSession(0))).records()).isEqualTo(partition.copyBatches(0, 1));
+        assertThat(partition.coldReads).hasSize(2);
+    }
 }
