@@ -35,8 +35,60 @@ A larger window only moves the limit. But the sequences of an epoch have no gap,
 before the retained ones is committed. It now gets `DUPLICATE_SEQUENCE_NUMBER`, which the client takes as a success without an
 offset. `LateRetryTest` reproduces the case with the stock client.
 
+## Memory, checkpoints and objects
+
+With one object and one array per producer, 27,800 ids on each of 200 partitions exhausted the heap, every checkpoint encoded all of
+them on the shard, and every upload carried all of its partition's.
+
+The table is now an append-only list of 40-byte batch headers in offset order, with a hash index of each producer's last entry.
+Offset order is also the order of expiry and of truncation, so times are kept for 64 to 128 offset ranges instead of for each
+producer. Entries never change, so a snapshot is a reference and a count, and a worker encodes it. A full list is replaced by a
+copy of the entries that still matter; truncation, expiry and eviction use the same copy.
+
+A microbenchmark of the two tables, on a machine with a load of 45 to 90 on 32 cores, in thread CPU time (ranges of the runs):
+
+| | Objects | List |
+|---|---|---|
+| Heap per producer with one batch | 159 B | 50 B |
+| Encoded size of it (consecutive ids and equal timestamps, the best case) | 46 B | 7 B |
+| Shard time of a checkpoint of 5.56 million | 1,480 to 2,420 ms | 0.1 to 0.2 ms, and 205 to 247 ms on a worker |
+| Check and append, 200 partitions of 20 producers | 74 to 144 ns | 128 to 215 ns |
+| The same with 1,000 producers each | 595 to 866 ns | 572 to 713 ns |
+| Longest append with 333,333 entries in one partition (elapsed time) | | 17 to 26 ms |
+
+The copies cost 50 to 100 ns per batch in small tables. The first version inserted every copied entry into the index, which took
+167 to 261 ns and 52 to 59 ms; only each producer's last entry needs it.
+
+Considered and not built: buckets that are copied on write (a producer with many uncommitted batches makes every append to its bucket
+linear), and pages that are compacted one by one (they need a sparse directory, and an idle producer pins a page). A checkpoint still
+writes the whole state, on its worker; an incremental file was not tried.
+
+At the budget the largest table loses its oldest entries. One order over all partitions would let a client that draws new ids
+without end displace the state of every other partition.
+
+An object's state is read only when every replica is lost, and only recent batches can be retried then, so an object gets the newest
+entries in proportion to its size. A rebuilt follower gets the whole state from its leader.
+
+## Producers without state
+
+0.1.0 required sequence 0 from a producer that it did not know. After an expiry, or in a topic that was created again, librdkafka
+and kafkajs then failed for good. Accepting any sequence at once lets a second batch overtake a first one that was refused, or that
+waits at a replaced leader; the first is then lost or reordered.
+
+Recording refusals does not cover the other broker, and they arise in five places before the log. Clients, however, retry in
+sequence order. So the first attempt gets a retriable error, and the lowest sequence seen is accepted when it comes again. That
+costs one retry, and applies only to ids that can have lost state: those up to the highest that the partition has dropped, and those
+allocated before the last topic deletion or restore. The others still start at 0. What remains: if the first batch is refused
+before the sequence check in two attempts that both deliver the second, the second is accepted and the first gets an error.
+
+Each entry stores how many sequences directly precede it in the log, so a batch before the first accepted one never gets
+`DUPLICATE_SEQUENCE_NUMBER`. A snapshot carries a placeholder with the first sequence of a producer whose retained batches all lie
+above its offset; without it, a rebuilt replica could not tell a continued sequence from an accepted gap.
+
+The simulator found a case that the design had missed: a partition that resumes from expired objects has no snapshot at all, so every
+id counts as possibly expired there.
+
 ## Limits
 
-A partition keeps 250,000 producers; above that, the longest idle one expires early. Expiry is not logged in the WAL: a
-restart may bring a producer back, and producers of replayed batches count as active at the first known cluster time. Both
-only delay expiry. Checkpoints and snapshots are encoded on the event loop, in time proportional to the number of producers.
+Expiry is not logged in the WAL: a restart may bring a producer back, and replayed batches count as appended at the first known
+cluster time. Both only delay expiry.

@@ -68,28 +68,29 @@ final class Lz4Frame {
         };
     }
 
-    /** Returns the decompressed size of a block. */
+    /** Returns the decompressed size of a block. It runs once per match of every batch, so it uses absolute indexes. */
     private static long measureBlock(ByteBuffer block) throws CorruptDataException {
         long sizeBytes = 0;
+        int index = block.position();
         while (true) {
-            int token = block.get() & 0xFF;
-            long literalBytes = readLength(block, token >> 4);
+            int token = block.get(index++) & 0xFF;
+            long literalBytes = token >> 4;
+            for (int next = literalBytes == EXTENDED_LENGTH ? 0xFF : 0; next == 0xFF; literalBytes += next) {
+                next = block.get(index++) & 0xFF;
+            }
             sizeBytes += literalBytes;
-            if (literalBytes >= block.remaining()) {
+            if (literalBytes >= block.limit() - index) {
                 return sizeBytes;
             }
-            if (block.position(block.position() + (int) literalBytes).getShort() == 0) {
+            index += (int) literalBytes;
+            if (block.getShort(index) == 0) {
                 throw new CorruptDataException("The lz4 frame has a match at distance=0");
             }
-            sizeBytes += MIN_MATCH_BYTES + readLength(block, token & EXTENDED_LENGTH);
+            index += Short.BYTES;
+            sizeBytes += MIN_MATCH_BYTES + (token & EXTENDED_LENGTH);
+            for (int next = (token & EXTENDED_LENGTH) == EXTENDED_LENGTH ? 0xFF : 0; next == 0xFF; sizeBytes += next) {
+                next = block.get(index++) & 0xFF;
+            }
         }
-    }
-
-    private static long readLength(ByteBuffer block, int tokenLength) {
-        long length = tokenLength;
-        for (int next = tokenLength == EXTENDED_LENGTH ? 0xFF : 0; next == 0xFF; length += next) {
-            next = block.get() & 0xFF;
-        }
-        return length;
     }
 }

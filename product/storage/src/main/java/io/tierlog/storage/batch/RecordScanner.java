@@ -6,7 +6,6 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.BufferUnderflowException;
 import java.util.OptionalInt;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
@@ -121,7 +120,7 @@ final class RecordScanner {
             stream = checksFrame ? openCheckedDecoder(codec, source.slice(index, limit - index)) : openDecoder(codec);
         } catch (KafkaException e) {
             throw new CorruptDataException("Invalid %s header: %s".formatted(codec, e.getMessage()));
-        } catch (IndexOutOfBoundsException | BufferUnderflowException _) {
+        } catch (IndexOutOfBoundsException _) {
             throw new CorruptDataException("The %s frame is incomplete".formatted(codec));
         }
         if (window.capacity() == 0) {

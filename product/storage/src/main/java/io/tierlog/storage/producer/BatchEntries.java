@@ -73,6 +73,19 @@ final class BatchEntries {
                 | (previousEntry == NO_ENTRY ? 0 : entry - previousEntry);
     }
 
+    /** Like {@link #setEntry}, with the values of {@code sourceEntry}. */
+    void copyEntry(int entry, BatchEntries source, int sourceEntry, int previousEntry) {
+        long[] page = pages[entry / PAGE_ENTRY_COUNT];
+        int start = entry % PAGE_ENTRY_COUNT * FIELD_COUNT;
+        long[] sourcePage = source.pages[sourceEntry / PAGE_ENTRY_COUNT];
+        int sourceStart = sourceEntry % PAGE_ENTRY_COUNT * FIELD_COUNT;
+        for (int field = 0; field < EPOCH_AND_LINKS; field++) {
+            page[start + field] = sourcePage[sourceStart + field];
+        }
+        page[start + EPOCH_AND_LINKS] = (sourcePage[sourceStart + EPOCH_AND_LINKS] & -MAX_CAPACITY)
+                | (previousEntry == NO_ENTRY ? 0 : entry - previousEntry);
+    }
+
     Batch getBatch(int entry) {
         return new Batch(
                 getProducerId(entry),

@@ -247,11 +247,15 @@ public final class ProducerTable {
 
     /** Returns the slot of {@code producerId}, or the free one that it would get. */
     private int findSlot(long producerId) {
-        int slot = (int) (((HashCommon.murmurHash3(producerId) >>> 32) * slots.length) >>> 32);
+        int slot = computeFirstSlot(producerId);
         while (slots[slot] != 0 && entries.getProducerId(slots[slot] - 1) != producerId) {
             slot = slot + 1 == slots.length ? 0 : slot + 1;
         }
         return slot;
+    }
+
+    private int computeFirstSlot(long producerId) {
+        return (int) (((HashCommon.murmurHash3(producerId) >>> 32) * slots.length) >>> 32);
     }
 
     /** The free capacity makes the cost of copies constant per append; a small table that {@code isGrowing} gets more. */
@@ -262,11 +266,32 @@ public final class ProducerTable {
         int count = retained.entries().cardinality();
         allocateEntries(count
                 + (isGrowing ? Math.max(count / 4, Math.min(count + MIN_FREE_COUNT, MAX_DOUBLED_COUNT)) : count / 4));
+        // Indexed by the source entry plus 1, and holds the new entry plus 1, so that NO_ENTRY and dropped entries give
+        // NO_ENTRY.
+        int[] newEntries = new int[endEntry + 1];
+        boolean[] hasSuccessor = new boolean[count + 1];
         for (int entry = retained.entries().nextSetBit(0);
                 entry >= 0;
                 entry = retained.entries().nextSetBit(entry + 1)) {
-            appendEntry(source.getBatch(entry));
+            int previous = newEntries[source.getPreviousEntry(entry) + 1] - 1;
+            hasSuccessor[previous + 1] = true;
+            entries.copyEntry(entryCount, source, entry, previous);
+            newEntries[entry + 1] = ++entryCount;
         }
+        for (int entry = 0; entry < count; entry++) {
+            if (!hasSuccessor[entry + 1]) {
+                indexNewProducer(entry);
+            }
+        }
+    }
+
+    /** Compares no ids, which would be a cache miss for each occupied slot. */
+    private void indexNewProducer(int entry) {
+        int slot = computeFirstSlot(entries.getProducerId(entry));
+        while (slots[slot] != 0) {
+            slot = slot + 1 == slots.length ? 0 : slot + 1;
+        }
+        slots[slot] = entry + 1;
     }
 
     private void allocateEntries(int capacity) {
