@@ -27,6 +27,9 @@ Each component also sized itself from the direct memory, with floors for each sh
   Peers likewise authenticate on the acceptor, and get the server's proof only after the move, so that no frame can arrive in between.
 - **Logins and slow backlogs are paced on the shard** (`RequestPacer`): 8 set-up requests per poll, and 512 KiB of slow frames in flight.
 
+A wrong guess: TLS seemed to encrypt a whole fetch response into a private copy, so responses were sliced and fed by writability. The test for it passed
+without the change (20 unread responses of 16 MiB, 24 MiB in the pool), because Netty 4.2.21 already suspends encryption. The slicing was removed and the test kept.
+
 Not built: slow frames on the heap (G1 would copy them or give each 1 MB frame two regions), in files (descriptors and disk space), or in the kernel with
 `SO_RCVLOWAT` (outside every budget).
 
@@ -34,3 +37,6 @@ Not built: slow frames on the heap (G1 would copy them or give each 1 MB frame t
 
 There is no minimum rate. Authenticated clients that send a sixteenth of a large frame and then a byte every few seconds can fill the ordered pool. Fast clients and small
 requests continue then, but other slow frames wait.
+
+The first 4 KiB of a frame, and with TLS one record of 16 KiB, are read without a reservation, because a small request must never wait. Their sum is bounded only by the
+connection limit: about 1 GiB if all 49,152 TLS connections are inside a record at once, which exceeds the reserve.

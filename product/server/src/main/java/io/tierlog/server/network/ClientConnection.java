@@ -1,13 +1,10 @@
 package io.tierlog.server.network;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.handler.stream.ChunkedWriteHandler;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -39,8 +36,6 @@ public final class ClientConnection {
         MIGRATING,
         CLOSED
     }
-
-    private static final int MAX_READS_PER_ITERATION = 8;
 
     /** ApiVersions, the login, Metadata and InitProducerId or FindCoordinator, some of them twice. */
     private static final int SETUP_REQUEST_COUNT = 10;
@@ -85,6 +80,12 @@ public final class ClientConnection {
         this.session = new ClientSession(
                 shard.getSecurity().policy(), remoteAddress.getAddress().getHostAddress());
         frames.setSmallFramesOnly(!session.isAuthenticated());
+        channel.config()
+                .setRecvByteBufAllocator(
+                        shard.getSecurity().tls() == null
+                                ? ReadBufferSources.createForPlaintext(
+                                        () -> frames.acquireReadBuffer(this.shard.getReadBuffer(), hasRequestBudget()))
+                                : ReadBufferSources.createForTls(this::hasRequestBudget));
     }
 
     public InetSocketAddress getRemoteAddress() {
@@ -169,13 +170,8 @@ public final class ClientConnection {
 
     /** Hands the channel, which is not registered and has finished any TLS handshake, to its first shard. */
     void register(@Nullable String certificateName) {
-        if (shard.getSecurity().tls() == null) {
-            channel.config().setRecvByteBufAllocator(new ReadBufferSource());
-        } else {
-            reading = false;
-            // It holds writes back while the channel is not writable, so that they stay in their shared buffers.
-            channel.pipeline().addLast(new ChunkedWriteHandler());
-        }
+        // A handshake turns reading off before the move.
+        reading = channel.config().isAutoRead();
         if (certificateName != null) {
             session.acceptCertificate(certificateName);
             frames.setSmallFramesOnly(false);
@@ -275,7 +271,7 @@ public final class ClientConnection {
             return;
         }
         shard.getMetrics().sentBytes().add(sizeBytes);
-        ChannelFuture write = writer.sendTo(channel, shard.getSecurity().tls() != null);
+        ChannelFuture write = writer.sendTo(channel);
         if (write.isDone()) {
             memory.recordDrainedWrite(sizeBytes, false);
             return;
@@ -309,8 +305,7 @@ public final class ClientConnection {
             }
             // A throttled client's requests wait in its socket, where they hold none of the broker's memory.
             frames.retainRemainder(!throttled);
-            boolean needsBudget =
-                    memory.getInFlightBytes() > 0 && !shard.getRequestBudget().hasCapacity() && !frames.hasInput();
+            boolean needsBudget = memory.getInFlightBytes() > 0 && !hasRequestBudget() && !frames.hasInput();
             if (needsBudget && !isClosed()) {
                 shard.awaitRequestBudget(this);
             }
@@ -368,6 +363,10 @@ public final class ClientConnection {
         } finally {
             frame.release();
         }
+    }
+
+    private boolean hasRequestBudget() {
+        return shard.getRequestBudget().hasCapacity();
     }
 
     private void setReading(boolean enabled) {
@@ -462,29 +461,6 @@ public final class ClientConnection {
                         "Closing the connection of client={} after an unexpected error", ClientConnection.this, cause);
             }
             context.close();
-        }
-    }
-
-    /** Lets the frame reader choose the buffer of each read. Netty reads again only after a read that filled it. */
-    private final class ReadBufferSource extends DefaultMaxMessagesRecvByteBufAllocator {
-        ReadBufferSource() {
-            super(MAX_READS_PER_ITERATION);
-        }
-
-        @Override
-        public ExtendedHandle newHandle() {
-            return new MaxMessageHandle() {
-                @Override
-                public ByteBuf allocate(ByteBufAllocator allocator) {
-                    return frames.acquireReadBuffer(
-                            shard.getReadBuffer(), shard.getRequestBudget().hasCapacity());
-                }
-
-                @Override
-                public int guess() {
-                    return FrameReader.SMALL_FRAME_BYTES;
-                }
-            };
         }
     }
 }

@@ -24,8 +24,4 @@ final class MemoryBudget {
     long getUsedBytes() {
         return usedBytes.getOpaque();
     }
-
-    long getLimitBytes() {
-        return limitBytes;
-    }
 }

@@ -21,9 +21,6 @@ public final class ResponseWriter implements Writable {
     /** Below this size a copy costs less than another entry in the gathering write. */
     private static final int MIN_ZERO_COPY_BYTES = 4096;
 
-    /** TLS encrypts each buffer into a private copy, so it gets only as many as the socket accepts, of this size. */
-    private static final int TLS_SLICE_BYTES = 64 << 10;
-
     private static final int INITIAL_CAPACITY_BYTES = 256;
 
     /** A buffer that is sent before the byte at {@code index} of the encoded fields. */
@@ -139,31 +136,18 @@ public final class ResponseWriter implements Writable {
     }
 
     /** Sends everything that was written, which must not be empty. */
-    ChannelFuture sendTo(Channel channel, boolean encrypted) {
+    ChannelFuture sendTo(Channel channel) {
         // A write that fails calls back into the connection, so this writer is reset first.
         ByteBuf remainingFields = fields;
         List<Insertion> sentInsertions = insertions.isEmpty() ? List.of() : List.copyOf(insertions);
         reset();
-        int maxSliceBytes = encrypted ? TLS_SLICE_BYTES : Integer.MAX_VALUE;
         for (Insertion insertion : sentInsertions) {
-            ByteBuf precedingFields =
-                    remainingFields.readRetainedSlice(insertion.index() - remainingFields.readerIndex());
-            channel.write(writeLeadingSlices(channel, precedingFields, maxSliceBytes), channel.voidPromise());
-            channel.write(writeLeadingSlices(channel, insertion.records(), maxSliceBytes), channel.voidPromise());
+            channel.write(
+                    remainingFields.readRetainedSlice(insertion.index() - remainingFields.readerIndex()),
+                    channel.voidPromise());
+            channel.write(insertion.records(), channel.voidPromise());
         }
-        return channel.writeAndFlush(writeLeadingSlices(channel, remainingFields, maxSliceBytes));
-    }
-
-    /** Writes slices of {@code buffer} until at most {@code maxSliceBytes} remain, and returns the remainder. */
-    private static ByteBuf writeLeadingSlices(Channel channel, ByteBuf buffer, int maxSliceBytes) {
-        if (buffer.readableBytes() <= maxSliceBytes) {
-            return buffer;
-        }
-        ByteBuf remainder = buffer.slice();
-        while (remainder.readableBytes() > maxSliceBytes) {
-            channel.write(remainder.readRetainedSlice(maxSliceBytes), channel.voidPromise());
-        }
-        return remainder;
+        return channel.writeAndFlush(remainingFields);
     }
 
     /** Releases everything that was written. */
