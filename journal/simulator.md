@@ -12,8 +12,8 @@ a second on a whole machine, and cannot repeat a failure.
 - Workers run ordinary blocking code as one event. A power loss inside a task throws at the Nth disk operation. This kept
   storage free of callbacks, at the price that two tasks never interleave within themselves.
 - Clients call the log service and ignore network partitions and leader epochs, so they reach replaced leaders often.
-- Each seed enables a random subset of the fault kinds and draws its own fault rate. The only restraint is the design's: one bad
-  disk, and one wrong clock, at a time.
+- Each seed enables a random subset of the fault kinds and draws its own fault rate. These faults keep to one bad disk at a time;
+  the loss of several is an [incident](#incidents).
 - The checker reads the replicas' synced positions after every event. That finds a missing sync or a too small ISR in the event
   where it happens; waiting for the power loss that would expose it takes far more seeds.
 
@@ -61,6 +61,62 @@ seeds 47,501 to 50,000, so those ran later, on the same commit.
 Both changes of the checker were reviewed separately. A broker that skips one offset after a gap fails the same 9 of 200 seeds with
 the remembered gaps as with the metadata's, each by a timeout. A removed leader's high watermark now raises the bound of what clients
 may see, but the durability check holds the ISR to that same bound: a leader that commits without its followers still fails it.
+
+## Incidents
+
+**Problem.** 100,000 seeds passed on 0.1.0, which lost acknowledged records that a disk still held. The simulator destroyed several
+disks only in an idle, healthy cluster, and then accepted the loss of everything above the remote end offset. It moved one wall clock,
+allowed retention to delete anything, and ended every outage within 4 s.
+
+**What survives.** Three ways to decide that were considered:
+
+| Option | Why not |
+|---|---|
+| The metadata: ISR and eligible replicas | It is what the faults were in |
+| A search of the disks' bytes for record ids | It finds deleted records in reused WAL and segment files, and misses compressed ones |
+| Open a copy of each disk with the storage module in a second simulation, and compare each batch's epoch with the epoch that committed its offset | Chosen. It trusts local recovery, which the other checks cover |
+
+`SurvivalCheck` does this before and after each destruction. The pass before shows that the product has deleted no copy since the last one.
+A replica that a committed reassignment has removed does not count, since its deletion was ordered while the other copies existed.
+While an incident runs, the short faults go on, except those that destroy data.
+
+**Retention** is checked against the simulation's time since the record's commit, and against an upper bound of the committed bytes above the
+new log start offset, under the setting in the image that holds the removal.
+
+**On the code of 0.1.0** (`2080341`, with these checks), seeds from 0 on:
+
+| Selection | Failed | First seeds | Caught by |
+|---|---|---|---|
+| Reassignments, drain, replace, rebalance and CreatePartitions added; no incident | 0 of 600 | | |
+| `LOST_DISKS` | 4 of 60 | 5, 31, 47 | A gap over records with a copy |
+| `UNMOUNTED_DISKS` | 14 of 60 | 7, 14, 24 | The same |
+| `OLD_DISKS` | 5 of 60 | 9, 11, 16 | An elected replica lacks committed records (4); a gap over a copy (1) |
+| `LATE_DISKS` | 34 of 60 | 4, 6, 7 | The returned copy was deleted (30); DeleteRecords answered an offset inside a gap (3); a gap over a copy (1) |
+| `RESTORE` | 20 of 60 | 1, 7, 14 | A gap over a copy (6), evicted records outside the chain (5), an unreported loss (9) |
+| `ISOLATED_REPLICAS` | 60 of 60 | 0, 1, 2 | A gap without a confirmation (41); the isolated replicas' records were deleted (19) |
+| `FULL_DISKS` | 35 of 60 | 0, 3, 4 | Above `local.capacity.bytes` (26); a broker halted or could not start on a full file system (9) |
+| `LOST_LINK` | 14 of 60 | 2, 3, 12 | A write took over 3 s (13), or the cluster never recovered (1). This count includes the false alarm below |
+| `--faults WRONG_CLOCKS` | 93 of 200 | 0, 3, 4 | A removal before its time (50), expired producer state (25), retention or deletion stopped (18) |
+| `--faults RETENTION_CHANGE` | 24 of 200 | 4, 8, 14 | A removal that the current setting does not allow |
+
+`LOST_LINK` found nothing (0 of 60) while it blocked only whole links: a broker without any link leaves the ISR and is not elected. The fault
+needs a broker that reaches the others while they cannot reach it, so the network can now block one listener.
+
+**Faults that it found in the fixes.**
+
+| Fault | Seed | Fix |
+|---|---|---|
+| A recovery kept the longest log, whose last records a later epoch had replaced and acknowledged. Readers then saw two records at one offset | 2 of `LOST_DISKS` | A leader commits nothing in an epoch until the metadata has its start |
+| A partition was added after the last snapshot, lost with all its disks, and created again at offset 0 | 8 of 250 `RESTORE` | Such a partition starts above a gap |
+| Leadership returned every 10 s to a broker whose replication port was blocked | 64, 74 of `LOST_LINK` | Brokers probe their peers' ports |
+
+The first two were at first proposed as documented limits, and for some commits the simulator ended such seeds early and counted them. Both reuse
+offsets, so they are failures.
+
+**False alarms.** A CreatePartitions with an unknown outcome took effect after the clients had stopped (2 of 4,000 seeds). A flush for a full stop
+refuses writes for a minute, which looked like a stall beside a lost link (4 of 100). A partition that was added just before every disk was rolled
+back had only records of the last second. A recovery 52 ms after a disk was swapped used the report of the process that had just lost its power; the
+operator now waits until that process is no longer listed as active. After a restore, a gap may begin with records that were deleted and never uploaded.
 
 ## Planted bugs
 

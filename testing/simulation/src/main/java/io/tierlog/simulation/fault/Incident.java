@@ -37,6 +37,7 @@ public enum Incident {
                 UNMOUNTED_DISKS,
                 OLD_DISKS,
                 LATE_DISKS,
-                ISOLATED_REPLICAS);
+                ISOLATED_REPLICAS,
+                LOST_LINK);
     }
 }

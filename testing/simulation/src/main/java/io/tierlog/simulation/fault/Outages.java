@@ -105,6 +105,8 @@ public final class Outages {
                                 == 2,
                         () -> new AdminChanges(cluster, checker, workload)
                                 .changeSettings(Map.of("min.insync.replicas", "2")));
+        // The flush of a full stop refuses writes for a minute.
+        List.copyOf(workload.getPartitions()).forEach(partitionId -> workload.produceBatches(partitionId, 1));
         SimulatedBroker broker = cluster.chooseElement(cluster.getBrokers());
         Runnable repair = random.nextInt(3) == 0 ? blockReplicationPort(broker) : blockLinks(List.of(broker.getNode()));
         workload.getProducers().forEach(SimulatedProducer::stopProducing);
