@@ -52,6 +52,7 @@ public final class BrokerHealth {
     private volatile BrokerCondition condition = BrokerCondition.HEALTHY;
     private volatile Isolation isolation = Isolation.NONE;
     private volatile boolean ownPortUnreachable;
+    private volatile boolean hasAnsweringPeer;
 
     /**
      * Creates the checks, which start with the first image.
@@ -118,9 +119,11 @@ public final class BrokerHealth {
         }
         return switch (isolation) {
             case NONE -> Optional.empty();
+            // Without a quorum this may hold on every broker, and they still serve the partitions whose ISR is intact.
             case POSSIBLE ->
-                Optional.of(
-                        "the broker reaches neither an active controller nor the other replicas of some partitions");
+                hasAnsweringPeer
+                        ? Optional.empty()
+                        : Optional.of("the broker reaches neither an active controller nor another broker");
             case CERTAIN -> Optional.of("the broker is cut off from the active controller");
         };
     }
@@ -140,6 +143,7 @@ public final class BrokerHealth {
             LOG.info("The event loop that was blocked for {} ms runs again", previous.blockedMs());
         }
         ownPortUnreachable = peers.isOwnPortUnreachable();
+        hasAnsweringPeer = peers.hasAnsweringPeer();
         updateIsolation();
     }
 

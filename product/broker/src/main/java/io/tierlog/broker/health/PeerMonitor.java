@@ -74,14 +74,17 @@ final class PeerMonitor {
         return List.copyOf(unreachableIds);
     }
 
+    boolean hasAnsweringPeer() {
+        return streamAnsweringPeers().findAny().isPresent();
+    }
+
     boolean hasPeerWithSession() {
         return streamAnsweringPeers().anyMatch(PeerProbe::hasPeerSession);
     }
 
     /** Returns whether some peers answer, and none of them can reach this broker's replication port. */
     boolean isOwnPortUnreachable() {
-        return streamAnsweringPeers().findAny().isPresent()
-                && streamAnsweringPeers().noneMatch(PeerProbe::isReachedByPeer);
+        return hasAnsweringPeer() && streamAnsweringPeers().noneMatch(PeerProbe::isReachedByPeer);
     }
 
     ConnectionHandler acceptProbe(Connection connection) {
