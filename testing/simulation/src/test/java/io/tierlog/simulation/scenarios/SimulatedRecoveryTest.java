@@ -55,8 +55,11 @@ class SimulatedRecoveryTest extends SimulatedScenarioFixture {
                 .extracting(RemoteSegment::segmentId)
                 .containsExactlyElementsOf(
                         segments.stream().map(RemoteSegment::segmentId).toList());
+        assertThat(getRemoteLog().reservedEndOffset()).isEqualTo(RemoteLog.NO_RESERVATION);
         bucket.putObject(key, original);
         verifyHistory();
+        assertThat(getRemoteLog().reservedEndOffset())
+                .isEqualTo(getRemoteLog().endOffset() + RemoteLog.MIN_RESERVED_OFFSET_COUNT);
     }
 
     @RepeatedTest(DAMAGE_SEED_COUNT)
