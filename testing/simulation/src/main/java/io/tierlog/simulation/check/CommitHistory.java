@@ -103,7 +103,7 @@ public final class CommitHistory {
     }
 
     /** Returns the epoch of the committed record at {@code offset}, or -1. */
-    public int getEpoch(long offset) {
+    private int getEpoch(long offset) {
         Map.Entry<Long, Integer> entry = epochsByStartOffset.floorEntry(offset);
         return offset < endOffset && entry != null ? entry.getValue() : -1;
     }

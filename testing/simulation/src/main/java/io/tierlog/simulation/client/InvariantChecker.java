@@ -38,9 +38,6 @@ public final class InvariantChecker {
         private final PartitionHistory history;
         private final CommitHistory commits = new CommitHistory();
         private long checkedOffset;
-        /** The last leader epoch with a writable leader. */
-        private int writableEpoch;
-
         /** Whether the partition has had no writable leader since a restore. */
         private boolean restored;
 
@@ -159,7 +156,6 @@ public final class InvariantChecker {
                 observation.commits.observeLogStart(partition.remoteLog().logStartOffset());
                 recordGaps(observation, partition.remoteLog());
                 if (partition.state().hasWritableLeader()) {
-                    observation.writableEpoch = partition.state().leaderEpoch();
                     observation.restored = false;
                 }
             }
@@ -199,12 +195,12 @@ public final class InvariantChecker {
                 .toList();
         if (!lostRanges.isEmpty()) {
             LOG.info("partition={} has gaps={}", partitionId, lostRanges);
-            boolean mayBeReplaced = observation.restored
-                    || observation.commits.getEpoch(lostRanges.getFirst().startOffset()) < observation.writableEpoch;
             survivalCheck.checkGaps(
                     partitionId,
                     lostRanges,
-                    mayBeReplaced ? checkedImage.getCommittedLog(partitionId).endOffset() : Long.MAX_VALUE);
+                    observation.restored
+                            ? checkedImage.getCommittedLog(partitionId).endOffset()
+                            : Long.MAX_VALUE);
             lostRanges.forEach(observation.history::addGap);
         }
         newGaps.forEach(observation.commits::addGap);
