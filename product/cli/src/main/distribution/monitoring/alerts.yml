@@ -101,6 +101,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }}{{ $labels.controller }} differs from the cluster's by {{ $value | humanizeDuration }}"
           description: "Synchronize it. Retention is unaffected, but the store may refuse the node's requests."
+      - alert: TierlogGroupCoordinatorFilling
+        expr: tierlog_group_state_usage_ratio > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The consumer groups on {{ $labels.instance }} take {{ $value | humanizePercentage }} of their capacity"
+          description: "New groups cannot commit from 100% on. Delete unused groups, or lower offsets.retention.ms."
       - alert: TierlogEventLoopDelay
         expr: tierlog_event_loop_max_lag_seconds > 0.25
         for: 10m

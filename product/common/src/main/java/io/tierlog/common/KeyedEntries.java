@@ -7,8 +7,9 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /**
- * Fills the keyed collections of Kafka's generated responses in linear time. They use open addressing, so equal or colliding
- * keys, which a client chooses, take quadratic time. The entries are therefore added under distinct temporary keys, after
+ * Fills the keyed collections of Kafka's generated responses in linear time. They use open addressing, and grow by removing
+ * each entry, so equal or colliding keys, which a client chooses, take cubic time.
+ * The entries are therefore added under distinct temporary keys, after
  * which the collection supports only iteration.
  */
 public final class KeyedEntries {

@@ -30,8 +30,8 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -148,10 +148,10 @@ public final class GroupCoordinator {
                 GroupOperation.createRead(groups -> groups.offsets().fetchOffsets(request)));
     }
 
-    public CompletableFuture<OffsetDeleteResponseData> deleteOffsets(OffsetDeleteRequestData request) {
+    public CompletableFuture<List<OffsetDeleteResponseTopic>> deleteOffsets(
+            String groupId, List<OffsetDeleteRequestTopic> topics) {
         return submitRequest(
-                request.groupId(),
-                GroupOperation.createWrite(groups -> groups.offsets().deleteOffsets(request)));
+                groupId, GroupOperation.createWrite(groups -> groups.offsets().deleteOffsets(groupId, topics)));
     }
 
     public CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(String groupId) {

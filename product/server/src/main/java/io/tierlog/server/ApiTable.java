@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -72,15 +74,25 @@ final class ApiTable {
                 "Tierlog does not support %s version=%d".formatted(request.apiKey().name, request.version()));
     }
 
-    /** Returns the failure for a version that the library cannot parse, which closes the connection. */
+    /** Returns the failure for an unsupported request that is not parsed, which closes the connection. */
     static InvalidRequestException createVersionRefusal(RequestHeader header) {
         return new InvalidRequestException(
                 "%s version=%d is not supported".formatted(header.apiKey().name, header.apiVersion()));
     }
 
+    /** Where the library would repeat each topic of {@code request} in a keyed array, only the first ones get the error. */
     static ApiMessage createErrorResponse(AbstractRequest request, RequestException refusal) {
+        switch (request.data()) {
+            case MetadataRequestData data when data.topics() != null -> data.setTopics(limitTopics(data.topics()));
+            case DescribeTopicPartitionsRequestData data -> data.setTopics(limitTopics(data.topics()));
+            default -> {}
+        }
         return request.getErrorResponse(0, refusal.getError().exception(Failures.formatMessage(refusal)))
                 .data();
+    }
+
+    private static <T> List<T> limitTopics(List<T> topics) {
+        return topics.subList(0, Math.min(topics.size(), RequestCosts.MAX_INLINE_KEYED_ENTRY_COUNT));
     }
 
     /** Requests the first producer ids, before a producer needs them. */

@@ -103,10 +103,10 @@ final class BackgroundRequests {
                 queued.frame(),
                 RequestCosts.getMaxEntryCount(ApiKeys.forId(queued.frame().getShort(0))));
         RequestHeader header = reader.readHeader();
-        if (!header.isApiVersionSupported()) {
+        if (!header.isApiVersionSupported() || apiTable.findHandler(header.apiKey(), header.apiVersion()) == null) {
             throw ApiTable.createVersionRefusal(header);
         }
-        AbstractRequest request = reader.readBody(header);
+        AbstractRequest request = new LargeRequestReader(reader).readBody(header);
         Runnable releaseEntries = chargeEntries(Math.max(reader.getEntryCount(), MIN_CHARGED_ENTRY_COUNT));
         CompletableFuture<Response> response = queued.response();
         RequestContext context = new RequestContext(header, queued.connection(), queued.permissions(), loop);

@@ -10,6 +10,10 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 /** Decides which requests are cheap enough for the event loop of their connection, and limits the others. */
 final class RequestCosts {
     private static final int MAX_INLINE_ENTRY_COUNT = 1024;
+
+    /** For types with a keyed array in the request or in its error response; see {@link LargeRequestReader}. */
+    static final int MAX_INLINE_KEYED_ENTRY_COUNT = 128;
+
     private static final int MAX_INLINE_FRAME_BYTES = 256 << 10;
 
     /** For requests whose entries a shard must process in one task: every partition, each with its own topic. */
@@ -31,7 +35,12 @@ final class RequestCosts {
     }
 
     static int getMaxInlineEntryCount(short apiKeyId) {
-        return apiKeyId == ApiKeys.FETCH.id ? MAX_SHARD_ENTRY_COUNT : MAX_INLINE_ENTRY_COUNT;
+        return switch (ApiKeys.forId(apiKeyId)) {
+            case FETCH -> MAX_SHARD_ENTRY_COUNT;
+            case LIST_OFFSETS, OFFSET_COMMIT, OFFSET_FETCH, CONSUMER_GROUP_HEARTBEAT, SYNC_GROUP ->
+                MAX_INLINE_ENTRY_COUNT;
+            default -> MAX_INLINE_KEYED_ENTRY_COUNT;
+        };
     }
 
     static int getMaxEntryCount(ApiKeys apiKey) {

@@ -1,9 +1,7 @@
 package io.tierlog.server;
 
 import io.netty.buffer.ByteBufUtil;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Objects;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -20,11 +18,6 @@ final class RequestReader extends ByteBufferAccessor {
     /** Every partition of a cluster fits, also with a topic for each. */
     static final int MAX_ARRAY_LENGTH = 32_768;
 
-    /** Ten times what the largest request needs. Only arrays with thousands of equal or colliding keys reach it. */
-    private static final Duration MAX_CPU_TIME = Duration.ofSeconds(1);
-
-    private static final int READS_PER_TIME_CHECK = 4096;
-
     /** The request has more entries than the reader allows; it was thrown before they were allocated. */
     static final class EntryLimitException extends InvalidRequestException {
         private static final long serialVersionUID = 1;
@@ -37,8 +30,6 @@ final class RequestReader extends ByteBufferAccessor {
     private final int maxEntryCount;
     private int entryCount;
     private int lastLength;
-    private int readCount;
-    private long deadlineCpuNanos;
 
     RequestReader(ByteBuffer buffer, int maxEntryCount) {
         super(buffer);
@@ -65,14 +56,14 @@ final class RequestReader extends ByteBufferAccessor {
 
     @Override
     public int readInt() {
-        checkCpuTime();
+
         lastLength = super.readInt();
         return lastLength;
     }
 
     @Override
     public int readUnsignedVarint() {
-        checkCpuTime();
+
         int value = super.readUnsignedVarint();
         lastLength = value - 1;
         return value;
@@ -83,41 +74,32 @@ final class RequestReader extends ByteBufferAccessor {
     public int remaining() {
         int length = lastLength;
         lastLength = 0;
-        if (length > MAX_ARRAY_LENGTH) {
-            throw new InvalidRequestException(
-                    "The request has an array with length=%d; the limit is %d".formatted(length, MAX_ARRAY_LENGTH));
-        }
+
         addEntries(Math.max(0, length));
         return super.remaining();
     }
 
-    /** Refuses a string that a response could not repeat, because decoding expanded its invalid bytes. */
     @Override
     public String readString(int length) {
-        checkCpuTime();
-        String value = super.readString(length);
+        return requireRepeatable(super.readString(length));
+    }
+
+    /** Refuses a string that a response could not repeat, because decoding expanded its invalid bytes. */
+    static String requireRepeatable(String value) {
         if (ByteBufUtil.utf8Bytes(value) > Short.MAX_VALUE) {
-            throw new InvalidRequestException("A string with length=%d is not valid UTF-8".formatted(length));
+            throw new InvalidRequestException("A string with length=%d is not valid UTF-8".formatted(value.length()));
         }
         return value;
     }
 
-    private void addEntries(int count) {
+    void addEntries(int count) {
+        if (count > MAX_ARRAY_LENGTH) {
+            throw new InvalidRequestException(
+                    "The request has an array with length=%d; the limit is %d".formatted(count, MAX_ARRAY_LENGTH));
+        }
         entryCount += count;
         if (entryCount > maxEntryCount) {
             throw new EntryLimitException("The request has more than %d entries".formatted(maxEntryCount));
-        }
-    }
-
-    private void checkCpuTime() {
-        if (++readCount % READS_PER_TIME_CHECK == 0) {
-            long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            if (readCount == READS_PER_TIME_CHECK) {
-                deadlineCpuNanos = cpuNanos + MAX_CPU_TIME.toNanos();
-            } else if (cpuNanos > deadlineCpuNanos) {
-                throw new InvalidRequestException("The request repeats keys so often that parsing took more than %d ms"
-                        .formatted(MAX_CPU_TIME.toMillis()));
-            }
         }
     }
 }

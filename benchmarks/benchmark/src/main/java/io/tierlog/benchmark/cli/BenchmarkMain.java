@@ -10,7 +10,13 @@ import picocli.CommandLine.Option;
         name = "benchmark",
         description = "Verified, open-loop benchmarks. See docs/benchmarks.md.",
         footer = "  catalog  Measure a local cluster with a synthetic catalog.",
-        subcommands = {RunCommand.class, GroupsCommand.class, CompareCommand.class, ReportCommand.class})
+        subcommands = {
+            RunCommand.class,
+            GroupsCommand.class,
+            RequestsCommand.class,
+            CompareCommand.class,
+            ReportCommand.class
+        })
 public final class BenchmarkMain {
     @Option(
             names = {"-h", "--help"},

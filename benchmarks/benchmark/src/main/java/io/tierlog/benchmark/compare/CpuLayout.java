@@ -23,11 +23,15 @@ record CpuLayout(List<String> brokerCpus, String supportCpus, String generatorCp
     /** Divides the CPUs that this process may use. */
     static CpuLayout detectLayout(int cpusPerBroker) {
         return divideCpus(
-                parseCpuList(ProcFiles.readStatusField(ProcessHandle.current().pid(), "Cpus_allowed_list")
-                        .orElseThrow()),
+                parseCpuList(readAllowedCpus()),
                 cpu -> parseCpuList(ProcFiles.readText(
                         Path.of("/sys/devices/system/cpu/cpu" + cpu + "/topology/thread_siblings_list"))),
                 cpusPerBroker);
+    }
+
+    static String readAllowedCpus() {
+        return ProcFiles.readStatusField(ProcessHandle.current().pid(), "Cpus_allowed_list")
+                .orElseThrow();
     }
 
     static CpuLayout divideCpus(List<Integer> allowedCpus, IntFunction<List<Integer>> getSiblings, int cpusPerBroker) {

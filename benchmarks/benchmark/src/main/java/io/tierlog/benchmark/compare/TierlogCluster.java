@@ -18,17 +18,19 @@ import org.slf4j.LoggerFactory;
 final class TierlogCluster implements Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(TierlogCluster.class);
 
+    private static final String EMBEDDED_STORE_NAME = "store";
+
     private final Workspace workspace;
-    private final CpuLayout layout;
+    private final String launcherCpus;
     private final Path launcher;
     private final Path directory;
     private final List<String> brokerNames = listNodeNames("broker-", CpuLayout.BROKER_COUNT);
     private final List<String> controllerNames = listNodeNames("controller-", CONTROLLER_COUNT);
     private final Map<String, ProcessHandle> nodes = new ConcurrentHashMap<>();
 
-    private TierlogCluster(Workspace workspace, CpuLayout layout, Path launcher) {
+    private TierlogCluster(Workspace workspace, String launcherCpus, Path launcher) {
         this.workspace = workspace;
-        this.layout = layout;
+        this.launcherCpus = launcherCpus;
         this.launcher = launcher;
         directory = workspace.dataDirectory.resolve("tierlog");
     }
@@ -36,7 +38,7 @@ final class TierlogCluster implements Cluster {
     static TierlogCluster start(
             Workspace workspace, CpuLayout layout, BenchmarkStore store, Path launcher, Map<String, String> overrides)
             throws IOException, InterruptedException {
-        TierlogCluster cluster = new TierlogCluster(workspace, layout, launcher);
+        TierlogCluster cluster = new TierlogCluster(workspace, layout.supportCpus(), launcher);
         workspace.addCloseAction(cluster::killNodesAndSaveLogs);
         List<String> options = new ArrayList<>(List.of(
                 "--brokers",
@@ -54,6 +56,16 @@ final class TierlogCluster implements Cluster {
         overrides.forEach((key, value) -> options.addAll(List.of("--set", key + "=" + value)));
         cluster.runLauncher(options);
         return cluster;
+    }
+
+    /** Starts the launcher's default cluster, on all the CPUs of this process. */
+    static void startWithEmbeddedStore(Workspace workspace, Path launcher, List<String> options)
+            throws IOException, InterruptedException {
+        TierlogCluster cluster = new TierlogCluster(workspace, CpuLayout.readAllowedCpus(), launcher);
+        workspace.addCloseAction(cluster::killNodesAndSaveLogs);
+        cluster.runLauncher(
+                Stream.concat(options.stream(), Stream.of("--base-port", String.valueOf(workspace.basePort)))
+                        .toList());
     }
 
     @Override
@@ -81,7 +93,7 @@ final class TierlogCluster implements Cluster {
         List<String> command =
                 new ArrayList<>(List.of(launcher.toString(), "cluster", "start", "--directory", directory.toString()));
         command.addAll(options);
-        workspace.runCommand("launcher", layout.supportCpus(), command);
+        workspace.runCommand("launcher", launcherCpus, command);
         readPidFiles();
     }
 
@@ -117,7 +129,9 @@ final class TierlogCluster implements Cluster {
     }
 
     private List<String> listAllNodeNames() {
-        return Stream.concat(brokerNames.stream(), controllerNames.stream()).toList();
+        return Stream.of(brokerNames, controllerNames, List.of(EMBEDDED_STORE_NAME))
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static List<String> listNodeNames(String prefix, int count) {

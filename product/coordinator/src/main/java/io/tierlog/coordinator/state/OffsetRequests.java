@@ -21,8 +21,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
@@ -138,17 +137,16 @@ public final class OffsetRequests {
         return response;
     }
 
-    public OffsetDeleteResponseData deleteOffsets(OffsetDeleteRequestData request) {
-        Group group = table.requireGroup(request.groupId());
+    public List<OffsetDeleteResponseTopic> deleteOffsets(String groupId, List<OffsetDeleteRequestTopic> topics) {
+        Group group = table.requireGroup(groupId);
         Set<String> subscribedTopics = group.getMembership()
                 .findSubscribedTopics()
                 .orElseThrow(() -> new RequestException(
-                        Errors.NON_EMPTY_GROUP,
-                        "groupId=%s has members whose topics are unknown".formatted(request.groupId())));
-        OffsetDeleteResponseData response = new OffsetDeleteResponseData();
+                        Errors.NON_EMPTY_GROUP, "groupId=%s has members whose topics are unknown".formatted(groupId)));
+
         List<PartitionId> partitionIds = new ArrayList<>();
         List<OffsetDeleteResponseTopic> responseTopics = new ArrayList<>();
-        for (var requestTopic : request.topics()) {
+        for (var requestTopic : topics) {
             Topic topic = imageSupplier.get().getTopic(requestTopic.name());
             var responseTopic = new OffsetDeleteResponseTopic().setName(requestTopic.name());
             responseTopics.add(responseTopic);
@@ -172,11 +170,10 @@ public final class OffsetRequests {
                     OffsetDeleteResponsePartition::partitionIndex,
                     OffsetDeleteResponsePartition::setPartitionIndex);
         }
-        KeyedEntries.addNamedEntries(
-                response.topics(), responseTopics, OffsetDeleteResponseTopic::name, OffsetDeleteResponseTopic::setName);
+
         group.removeOffsets(partitionIds);
-        recordWriter.accept(new GroupRecord.OffsetsDeleted(request.groupId(), partitionIds));
-        return response;
+        recordWriter.accept(new GroupRecord.OffsetsDeleted(groupId, partitionIds));
+        return responseTopics;
     }
 
     /** Returns the topic that a request names by id or, if {@code topicId} is zero, by name. */

@@ -1,5 +1,6 @@
 package io.tierlog.server.admin;
 
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.TopicConfig;
@@ -13,6 +14,7 @@ import io.tierlog.server.api.RequestDeadline;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -50,10 +52,11 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
         // Most settings are equal in all topics, and one object for each would take 30 times the heap.
         Map<SettingDescription, CreatableTopicConfigs> sharedConfigs = new ConcurrentHashMap<>();
         ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
+        List<CreatableTopicResult> results = new ArrayList<>();
         for (CreatableTopic topic : data.topics()) {
             CreatableTopicResult result =
                     new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
-            response.topics().add(result);
+            results.add(result);
             collector.addOperation(
                     () -> {
                         if (!context.getPermissions().allowsCluster(AclOperation.CREATE)) {
@@ -65,6 +68,8 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
                     created -> describeTopic(result, created, data.validateOnly(), sharedConfigs),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }
+        KeyedEntries.addNamedEntries(
+                response.topics(), results, CreatableTopicResult::name, CreatableTopicResult::setName);
         return collector.completeWith(response, deadline);
     }
 
@@ -86,9 +91,11 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
     }
 
     private static List<List<Integer>> orderAssignments(CreatableTopic topic) {
+        Map<Integer, CreatableReplicaAssignment> assignmentsByIndex = new HashMap<>();
+        topic.assignments().forEach(assignment -> assignmentsByIndex.put(assignment.partitionIndex(), assignment));
         List<List<Integer>> assignments = new ArrayList<>();
         for (int index = 0; index < topic.assignments().size(); index++) {
-            CreatableReplicaAssignment assignment = topic.assignments().find(index);
+            CreatableReplicaAssignment assignment = assignmentsByIndex.get(index);
             if (assignment == null) {
                 throw new RequestException(
                         Errors.INVALID_REPLICA_ASSIGNMENT,

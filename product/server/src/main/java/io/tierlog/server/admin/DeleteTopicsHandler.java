@@ -36,12 +36,8 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
     public CompletableFuture<DeleteTopicsResponseData> handleRequest(
             RequestContext context, DeleteTopicsRequest request) {
         RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
-        return metadata.confirmImage(deadline)
-                .thenCompose(image -> deleteTopics(context.getPermissions(), image, request.topics(), deadline));
-    }
-
-    private CompletableFuture<DeleteTopicsResponseData> deleteTopics(
-            Permissions permissions, MetadataImage image, List<DeleteTopicState> topics, RequestDeadline deadline) {
+        CompletableFuture<MetadataImage> confirmation = metadata.confirmImage(deadline);
+        List<DeleteTopicState> topics = request.topics();
         Duplicates<String> duplicates = new Duplicates<>(topics.stream().map(DeleteTopicsHandler::formatKey));
         List<DeletableTopicResult> results = new ArrayList<>();
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
@@ -50,12 +46,12 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
             DeletableTopicResult result =
                     new DeletableTopicResult().setName(requestTopic.name()).setTopicId(requestTopic.topicId());
             collector.addOperation(
-                    () -> {
+                    () -> confirmation.thenCompose(image -> {
                         duplicates.requireUnique(formatKey(requestTopic));
-                        Topic topic = resolveTopic(permissions, image, requestTopic);
+                        Topic topic = resolveTopic(context.getPermissions(), image, requestTopic);
                         result.setName(topic.name()).setTopicId(ImageQueries.convertToKafkaId(topic.topicId()));
                         return metadata.callController(new ControllerRequest.DeleteTopic(topic.topicId()));
-                    },
+                    }),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             results.add(result);
         }

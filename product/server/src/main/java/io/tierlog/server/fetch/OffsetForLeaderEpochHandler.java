@@ -1,6 +1,7 @@
 package io.tierlog.server.fetch;
 
 import io.tierlog.broker.LogService;
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
@@ -8,7 +9,9 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
@@ -41,9 +44,10 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForL
             Permissions permissions, MetadataImage image, Collection<OffsetForLeaderTopic> topics) {
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
         ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
+        List<OffsetForLeaderTopicResult> topicResults = new ArrayList<>();
         for (OffsetForLeaderTopic topic : topics) {
             OffsetForLeaderTopicResult topicResult = new OffsetForLeaderTopicResult().setTopic(topic.topic());
-            response.topics().add(topicResult);
+            topicResults.add(topicResult);
             for (OffsetForLeaderPartition partition : topic.partitions()) {
                 EpochEndOffset result = new EpochEndOffset().setPartition(partition.partition());
                 topicResult.partitions().add(result);
@@ -59,6 +63,11 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForL
                         (code, _) -> result.setErrorCode(code));
             }
         }
+        KeyedEntries.addNamedEntries(
+                response.topics(),
+                topicResults,
+                OffsetForLeaderTopicResult::topic,
+                OffsetForLeaderTopicResult::setTopic);
         return collector.completeWith(response);
     }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
@@ -109,12 +111,11 @@ public final class OffsetHandlers {
             RequestContext context, OffsetDeleteRequest request) {
         GroupCoordinator coordinator =
                 access.accessGroup(context, request.data().groupId(), AclOperation.DELETE);
-        OffsetDeleteRequestData allowedRequest =
-                new OffsetDeleteRequestData().setGroupId(request.data().groupId());
+        List<OffsetDeleteRequestData.OffsetDeleteRequestTopic> allowedTopics = new ArrayList<>();
         List<OffsetDeleteResponseData.OffsetDeleteResponseTopic> refusedTopics = new ArrayList<>();
         for (var topic : request.data().topics()) {
             if (context.getPermissions().allowsTopic(topic.name(), AclOperation.READ)) {
-                allowedRequest.topics().add(topic.duplicate());
+                allowedTopics.add(topic);
             } else {
                 var result = new OffsetDeleteResponseData.OffsetDeleteResponseTopic().setName(topic.name());
                 KeyedEntries.addIndexedEntries(
@@ -130,10 +131,16 @@ public final class OffsetHandlers {
             }
         }
         return coordinator
-                .deleteOffsets(allowedRequest)
+                .deleteOffsets(request.data().groupId(), allowedTopics)
                 .thenApplyAsync(
-                        response -> {
-                            response.topics().addAll(refusedTopics);
+                        results -> {
+                            OffsetDeleteResponseData response = new OffsetDeleteResponseData();
+                            KeyedEntries.addNamedEntries(
+                                    response.topics(),
+                                    Stream.concat(results.stream(), refusedTopics.stream())
+                                            .toList(),
+                                    OffsetDeleteResponseTopic::name,
+                                    OffsetDeleteResponseTopic::setName);
                             return response;
                         },
                         context.loop());

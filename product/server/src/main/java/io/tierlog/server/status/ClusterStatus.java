@@ -6,6 +6,7 @@ import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.CoordinatorMetrics;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.PartitionHealth;
 import io.tierlog.runtime.system.ParallelCalls;
@@ -54,6 +55,7 @@ public record ClusterStatus(
      *
      * @param uploadLagMs how long its oldest closed segment has been waiting for an upload
      * @param timeUntilFullMs -1 while uploads keep up
+     * @param groupUsageRatio the used part of the memory for consumer groups; new groups are refused from 1 on
      */
     public record Usage(
             int leaderCount,
@@ -63,6 +65,7 @@ public record ClusterStatus(
             long diskUsableBytes,
             int damagedSegmentCount,
             long storeErrorCount,
+            double groupUsageRatio,
             TieringStatus tiering,
             Counters counters) {}
 
@@ -186,6 +189,7 @@ public record ClusterStatus(
                 broker.diskUsableBytes(),
                 replicas.stream().mapToInt(ReplicaStatus::damagedSegmentCount).sum(),
                 getCounter(broker, "store_errors_total"),
+                broker.metrics().getOrDefault(CoordinatorMetrics.USAGE_RATIO, 0.0),
                 broker.tiering(),
                 new Counters(
                         getCounter(broker, "produced_bytes_total"),

@@ -23,6 +23,7 @@ final class HealthCheck {
     private static final long UPLOAD_LAG_THRESHOLD_MS = 30_000;
 
     private static final float DISK_PRESSURE_THRESHOLD = 0.5f;
+    private static final double GROUP_USAGE_THRESHOLD = 0.5;
 
     private final List<Topic> topics;
     private final boolean controllerReachable;
@@ -150,6 +151,7 @@ final class HealthCheck {
         checkStore(name, usage.tiering());
         checkUploadLag(name, usage);
         checkDamagedSegments(name, usage);
+        checkGroupCapacity(name, usage);
     }
 
     private void checkDamagedObjects(String name, TieringStatus tiering) {
@@ -208,6 +210,16 @@ final class HealthCheck {
                                             : ", and its disk is full in "
                                                     + Units.formatDuration(usage.timeUntilFullMs())),
                     "Check the store's errors and bandwidth. Nothing is deleted before its upload."));
+        }
+    }
+
+    private void checkGroupCapacity(String name, Usage usage) {
+        if (usage.groupUsageRatio() >= GROUP_USAGE_THRESHOLD) {
+            problems.add(
+                    new Problem(
+                            "%s has used %d%% of its capacity for consumer groups"
+                                    .formatted(name, Math.round(100 * usage.groupUsageRatio())),
+                            "New groups cannot commit from 100% on. Delete unused groups with 'tierlog group delete', or lower offsets.retention.ms."));
         }
     }
 

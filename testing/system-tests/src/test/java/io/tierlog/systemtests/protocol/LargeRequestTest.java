@@ -4,22 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.common.KeyedEntries;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
-import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.Struct;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -40,15 +43,10 @@ class LargeRequestTest {
     void answersEveryUnknownTopicIdOfLargestRequest() throws IOException {
         List<Uuid> topicIds = createTopicIds(MAX_ARRAY_LENGTH);
         try (RawConnection connection = openConnection()) {
-            DeleteTopicsResponseData response = connection.call(createDeletion(topicIds), 6);
-            assertThat(response.responses().stream()
-                            .map(result -> result.topicId())
-                            .toList())
-                    .isEqualTo(topicIds);
-            assertThat(response.responses())
-                    .allMatch(result -> result.name() == null && result.errorCode() == Errors.UNKNOWN_TOPIC_ID.code());
+            assertUnknownIds(
+                    connection.callForStruct(createDeletion(topicIds), 6).getArray("responses"), topicIds);
 
-            MetadataResponseData metadata = connection.call(
+            Struct metadata = connection.callForStruct(
                     new MetadataRequestData()
                             .setTopics(topicIds.stream()
                                     .map(id -> new MetadataRequestData.MetadataRequestTopic()
@@ -56,8 +54,24 @@ class LargeRequestTest {
                                             .setTopicId(id))
                                     .toList()),
                     12);
-            assertThat(metadata.topics().stream().map(topic -> topic.topicId()).toList())
-                    .isEqualTo(topicIds);
+            assertUnknownIds(metadata.getArray("topics"), topicIds);
+        }
+    }
+
+    @Test
+    void answersEveryRepetitionOfTopicName() throws IOException {
+        CreateTopicsRequestData request = new CreateTopicsRequestData().setTimeoutMs(100_000);
+        KeyedEntries.addNamedEntries(
+                request.topics(),
+                Stream.generate(() -> new CreatableTopic().setName("repeated"))
+                        .limit(MAX_ARRAY_LENGTH)
+                        .toList(),
+                CreatableTopic::name,
+                CreatableTopic::setName);
+        try (RawConnection connection = openConnection()) {
+            assertThat(connection.callForStruct(request, 7).getArray("topics"))
+                    .hasSize(MAX_ARRAY_LENGTH)
+                    .allMatch(result -> ((Struct) result).getShort("error_code") == Errors.INVALID_REQUEST.code());
         }
     }
 
@@ -123,6 +137,15 @@ class LargeRequestTest {
         }
     }
 
+    private static void assertUnknownIds(Object[] results, List<Uuid> topicIds) {
+        List<Struct> structs = Stream.of(results).map(Struct.class::cast).toList();
+        assertThat(structs.stream().map(result -> result.get("topic_id")).toList())
+                .isEqualTo(topicIds);
+        assertThat(structs)
+                .allMatch(result ->
+                        result.get("name") == null && result.getShort("error_code") == Errors.UNKNOWN_TOPIC_ID.code());
+    }
+
     private static RawConnection openConnection() throws IOException {
         return new RawConnection(CLUSTER.getLayout().getAddress(NodeName.nameBroker(1)));
     }
@@ -145,7 +168,7 @@ class LargeRequestTest {
         CreateTopicsRequestData request = new CreateTopicsRequestData().setTimeoutMs(timeoutMs);
         for (int index = 0; index < topicCount; index++) {
             request.topics()
-                    .add(new CreateTopicsRequestData.CreatableTopic()
+                    .add(new CreatableTopic()
                             .setName(prefix + "-" + index)
                             .setNumPartitions(1)
                             .setReplicationFactor((short) 1));

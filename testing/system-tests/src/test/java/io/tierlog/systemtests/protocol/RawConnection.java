@@ -13,6 +13,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.protocol.types.Struct;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
@@ -70,6 +71,15 @@ public final class RawConnection implements AutoCloseable {
                     .formatted(responseHeader, frame.remaining(), header));
         }
         return (R) response;
+    }
+
+    /** Like {@link #call}, without the generated parser, which takes cubic time for a keyed array with equal keys. */
+    Struct callForStruct(ApiMessage request, int version) throws IOException {
+        sendRequest(request, version);
+        ApiKeys apiKey = pendingHeaders.removeFirst().apiKey();
+        ByteBuffer frame = receiveFrame();
+        ResponseHeader.parse(frame, apiKey.responseHeaderVersion((short) version));
+        return apiKey.messageType.responseSchemas()[version].read(frame);
     }
 
     void sendFrame(byte[] frame) throws IOException {

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.requests;
+
+import org.jspecify.annotations.NullMarked;
