@@ -26,7 +26,7 @@ final class HttpConnections {
         this.maxCount = maxCount;
     }
 
-    /** Returns the handler that must see the decoded request of {@code channel}. */
+    /** Returns the handler that must receive the decoded request of {@code channel}. */
     ChannelHandler addChannel(Channel channel) {
         if (channelsWithoutRequest.size() + channelsWithRequest.size() >= maxCount) {
             // Refusing the new connection, or always closing one without a request, would let clients fail the probes.

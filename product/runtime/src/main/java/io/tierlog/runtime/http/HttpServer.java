@@ -82,7 +82,7 @@ public final class HttpServer {
         ProcessMetrics.registerMetrics(environment.metrics());
     }
 
-    /** Listens on {@code http.port}. The node is not ready until {@link #setReadinessCheck} says so. */
+    /** Listens on {@code http.port}. The node is not ready until the check of {@link #setReadinessCheck} passes. */
     public static HttpServer start(NodeEnvironment environment, NodeConfig config, NodeSecurity security)
             throws IOException {
         return start(environment, config, security, DEFAULT_MAX_CONNECTIONS);

@@ -59,7 +59,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
         return isClosed;
     }
 
-    /** Closes the connection and tells the handler, unless it is closed already. */
+    /** Closes the connection and calls {@link ConnectionHandler#onClosed}, unless it is closed already. */
     void failConnection() {
         if (!isClosed) {
             close();
@@ -127,7 +127,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        // This may run within send, so the handler is told later, by channelInactive.
+        // This may run within send, so onClosed is called later, from channelInactive.
         context.close();
         if (error instanceof IOException || error.getCause() instanceof SSLException) {
             LOG.debug("channel={} failed: {}", context.channel(), error.toString());

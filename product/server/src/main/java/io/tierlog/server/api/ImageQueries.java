@@ -79,12 +79,12 @@ public final class ImageQueries {
         }
     }
 
-    /** Returns whether clients are told about the broker. A stopping one still answers them. */
+    /** Returns whether responses list the broker. A stopping one still answers them. */
     public static boolean isListed(@Nullable BrokerRegistration broker) {
         return broker != null && broker.status() != BrokerRegistration.Status.FENCED;
     }
 
-    /** Returns the leader if clients are told about it, and otherwise {@link PartitionState#NO_LEADER}. */
+    /** Returns the leader if responses list it, and otherwise {@link PartitionState#NO_LEADER}. */
     public static int getListedLeaderId(MetadataImage image, PartitionState state) {
         return isListed(image.getBroker(state.leaderId())) ? state.leaderId() : PartitionState.NO_LEADER;
     }

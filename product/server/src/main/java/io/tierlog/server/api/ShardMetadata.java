@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * The cluster's metadata as one event loop sees it, and the calls that confirm or change it. Called on that
+ * The cluster's metadata as applied on one event loop, and the calls that confirm or change it. Called on that
  * event loop; its futures complete there too, so their dependent stages may call {@link LogService}.
  */
 public final class ShardMetadata {
@@ -95,7 +95,7 @@ public final class ShardMetadata {
     }
 
     /**
-     * Sends {@code request} after {@link #confirmImage}. A broker notices a failed controller late, and a change that is sent
+     * Sends {@code request} after {@link #confirmImage}. A controller failure is detected only after a timeout, and a change that is sent
      * to it has an unknown outcome; this way, the change waits for the successor.
      */
     public <R> CompletableFuture<R> callConfirmedController(ControllerRequest<R> request) {

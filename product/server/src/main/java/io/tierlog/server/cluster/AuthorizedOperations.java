@@ -5,7 +5,7 @@ import org.apache.kafka.common.acl.AclOperation;
 
 /** The bit sets of the operations that a client may perform, as descriptions report them on request. */
 public final class AuthorizedOperations {
-    /** The value for a client that did not ask. */
+    /** The value if the request did not include the operations. */
     public static final int OMITTED = Integer.MIN_VALUE;
 
     private static final int GROUP_OPERATIONS =

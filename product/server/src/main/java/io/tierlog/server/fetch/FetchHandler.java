@@ -114,7 +114,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                         Errors.FETCH_SESSION_ID_NOT_FOUND, "This connection has no sessionId=" + request.sessionId());
             }
             if (!session.confirmPermissions(context.getPermissions())) {
-                // The client then repeats all of its partitions, and learns which of them it may not read.
+                // The client then repeats all of its partitions, and gets an error for each that it may not read.
                 connection.replaceShardState(null);
                 throw new RequestException(
                         Errors.FETCH_SESSION_ID_NOT_FOUND, "A permission of the session has been revoked");

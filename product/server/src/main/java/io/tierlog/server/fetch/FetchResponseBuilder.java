@@ -106,7 +106,7 @@ final class FetchResponseBuilder {
         return topicResponse;
     }
 
-    /** Replaces an error that clients of this version do not know by a retriable one that they do. */
+    /** Replaces an error that the request's version does not define with a retriable one that it defines. */
     private Errors translateError(Errors error) {
         if (error == Errors.UNKNOWN_TOPIC_ID && version < FIRST_TOPIC_ID_VERSION) {
             return Errors.UNKNOWN_TOPIC_OR_PARTITION;

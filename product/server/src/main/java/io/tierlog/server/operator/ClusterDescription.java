@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param disabledDeletionCount the queued deletions while deletion is off after a restore; otherwise 0
  * @param controllerReachable whether the active controller confirmed the metadata; if false, it may be outdated
- * @param controllers as the answering broker sees them
+ * @param controllers as reported to the answering broker
  * @param brokers every registered broker, fenced ones included, in id order
  * @param topics in name order, the internal offsets topic included
  */

@@ -5,7 +5,7 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * The outcome of a flush on one broker, for each partition that it led when the request arrived. A caller that wants
+ * The outcome of a flush on one broker, for each partition that it led when the request arrived. A caller that needs
  * every partition flushed compares the union of {@code flushedPartitions} with the cluster description, since
  * leadership can move between its requests.
  */

@@ -38,7 +38,7 @@ final class PartitionAppend implements AppendCallback {
         this.recordsBytes = recordsBytes;
     }
 
-    /** Names the exchange that is told when this append has finished. */
+    /** Sets the exchange whose {@code finishAppend} is called at the end of this append. */
     void setExchange(ProduceExchange owner) {
         exchange = owner;
     }

@@ -166,7 +166,7 @@ final class ProduceCodec {
         }
     }
 
-    /** Replaces an error that clients of {@code version} do not know by a retriable one that they do. */
+    /** Replaces an error that {@code version} does not define with a retriable one that it defines. */
     private static Errors translateError(Errors error, short version) {
         if (error == Errors.UNKNOWN_TOPIC_ID && version < FIRST_TOPIC_ID_VERSION) {
             return Errors.UNKNOWN_TOPIC_OR_PARTITION;

@@ -87,7 +87,8 @@ public final class SaslHandlers {
             failLogin(context.connection(), "its mechanism is not one of " + mechanisms);
             return CompletableFuture.completedFuture(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
         }
-        // Clients do not retry a failed login, so it must see a user or an ACL that was just created through another
+        // Clients do not retry a failed login, so the image must contain a user or an ACL that was just created through
+        // another
         // broker.
         return metadata.refreshImage().thenApply(image -> {
             session.setLoginAccess(image.accessControl());
