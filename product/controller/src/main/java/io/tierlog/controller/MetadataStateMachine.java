@@ -4,7 +4,6 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
-import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
@@ -32,7 +31,7 @@ final class MetadataStateMachine implements ConsensusLog.StateMachine {
 
     @Override
     public boolean applyEntry(MetadataPosition position, byte[] encodedEntry) {
-        LogEntry entry = MetadataCodec.decodeEntry(encodedEntry);
+        LogEntry entry = LogEntry.decodeEntry(encodedEntry);
         if (!state.acceptsEntry(position, entry)) {
             return false;
         }

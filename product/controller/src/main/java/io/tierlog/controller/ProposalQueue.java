@@ -125,7 +125,7 @@ final class ProposalQueue {
         LogEntry entry = new LogEntry(
                 term, leadershipId, state.getIndex(), state.wallClockMs(), List.copyOf(builder.getRecords()));
         loop.handleCompletion(
-                log.appendEntry(MetadataCodec.encodeEntry(entry)),
+                log.appendEntry(MetadataCodec.encodeValue(entry)),
                 accepted -> {
                     if (accepted) {
                         commitActions.forEach(loop::runIfOpen);

@@ -266,8 +266,7 @@ final class TieringFixture {
                 address,
                 null,
                 1,
-                false,
-                List.of());
+                false);
         controller.commitChange(entry -> entry.registerBroker(start));
     }
 

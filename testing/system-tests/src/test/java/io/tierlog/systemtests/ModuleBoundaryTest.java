@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.conditions.ArchConditions.accessTargetWhere;
 import static com.tngtech.archunit.lang.conditions.ArchConditions.dependOnClassesThat;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -18,8 +19,12 @@ import io.tierlog.controller.ControllerProcess;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +33,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class ModuleBoundaryTest {
@@ -83,6 +89,8 @@ class ModuleBoundaryTest {
                     .or(matchAccess(
                             CompletableFuture.class, "get|join|orTimeout|completeOnTimeout|delayedExecutor|.*Async"))));
 
+    private static final int MAX_CLASS_CYCLE_SIZE = 4;
+
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.tierlog");
@@ -101,6 +109,23 @@ class ModuleBoundaryTest {
                     .resideInAnyPackage(laterPackages)
                     .check(CLASSES);
         }
+    }
+
+    @Test
+    void packagesOfEachModuleHaveNoCycle() {
+        assertThat(MODULES)
+                .allSatisfy(module -> slices().matching("io.tierlog.(**)")
+                        .should()
+                        .beFreeOfCycles()
+                        .check(CLASSES.that(resideInAnyPackage("io.tierlog." + module + ".."))));
+    }
+
+    @Test
+    void brokerAndReplicationHaveNoLargeClassCycle() {
+        assertThat(findClassCycles(CLASSES.that(resideInAnyPackage("io.tierlog.broker..", "io.tierlog.replication.."))))
+                .as("for example, a stream and its subscriptions refer to each other")
+                .isNotEmpty()
+                .allSatisfy(cycle -> assertThat(cycle).hasSizeLessThanOrEqualTo(MAX_CLASS_CYCLE_SIZE));
     }
 
     @Test
@@ -139,6 +164,32 @@ class ModuleBoundaryTest {
                                 .hasViolation())
                         .as(type.getSimpleName())
                         .isTrue());
+    }
+
+    /** Returns the sets of several source files of which each depends, directly or not, on all the others. */
+    private static Set<Set<String>> findClassCycles(JavaClasses classes) {
+        Map<String, Set<String>> dependencies = new HashMap<>();
+        for (JavaClass type : classes) {
+            type.getDirectDependenciesFromSelf()
+                    .forEach(dependency -> dependencies
+                            .computeIfAbsent(getTopLevelName(type), _ -> new HashSet<>())
+                            .add(getTopLevelName(dependency.getTargetClass().getBaseComponentType())));
+        }
+        // Warshall's algorithm makes the relation transitive.
+        dependencies.forEach((intermediate, indirectTargets) -> dependencies.values().stream()
+                .filter(targets -> targets.contains(intermediate))
+                .forEach(targets -> targets.addAll(List.copyOf(indirectTargets))));
+        return dependencies.entrySet().stream()
+                .map(entry -> entry.getValue().stream()
+                        .filter(target ->
+                                dependencies.getOrDefault(target, Set.of()).contains(entry.getKey()))
+                        .collect(Collectors.toSet()))
+                .filter(cycle -> cycle.size() > 1)
+                .collect(Collectors.toSet());
+    }
+
+    private static String getTopLevelName(JavaClass type) {
+        return type.getName().replaceFirst("\\$.*", "");
     }
 
     private static DescribedPredicate<JavaAccess<?>> matchAccess(Class<?> owner, String namePattern) {

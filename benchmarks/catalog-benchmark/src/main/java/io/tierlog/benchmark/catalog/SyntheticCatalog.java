@@ -137,16 +137,7 @@ final class SyntheticCatalog {
         Endpoint address = new Endpoint("127.0.0.1", 1);
         for (int brokerId = 1; brokerId <= options.brokerCount; brokerId++) {
             entry.registerBroker(new BrokerStart(
-                    clusterId,
-                    brokerId,
-                    UUID.randomUUID(),
-                    UUID.randomUUID(),
-                    address,
-                    address,
-                    null,
-                    1,
-                    false,
-                    List.of()));
+                    clusterId, brokerId, UUID.randomUUID(), UUID.randomUUID(), address, address, null, 1, false));
         }
         // The jitter halves the mean age at which a segment closes.
         String segmentMs = Long.toString(Math.round(2000 * options.partitionCount / options.expiryRate));

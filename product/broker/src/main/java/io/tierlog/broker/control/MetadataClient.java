@@ -348,8 +348,7 @@ public final class MetadataClient implements ControllerClient {
                     config.replicationAddress(),
                     config.rack(),
                     config.shardCount(),
-                    config.damaged(),
-                    List.of());
+                    config.damaged());
             link.sendMessage(
                     new BrokerMessage.Register(start, previousBrokerEpoch, assignmentFile.findMissingSnapshot(image)));
         }

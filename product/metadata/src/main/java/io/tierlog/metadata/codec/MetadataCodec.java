@@ -14,7 +14,6 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
-import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -41,14 +40,6 @@ public final class MetadataCodec {
             @Nullable PartitionCopies copies) {}
 
     private MetadataCodec() {}
-
-    public static byte[] encodeEntry(LogEntry entry) {
-        return encodeValue(entry);
-    }
-
-    public static LogEntry decodeEntry(byte[] bytes) {
-        return decodeValue(bytes, LogEntry.class);
-    }
 
     public static byte[] encodeSnapshot(MetadataImage image) {
         return encodeValue(Snapshot.fromImage(image));

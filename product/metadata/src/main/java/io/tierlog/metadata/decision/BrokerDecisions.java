@@ -1,6 +1,5 @@
 package io.tierlog.metadata.decision;
 
-import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
@@ -9,8 +8,6 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.rpc.BrokerStart;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -69,14 +66,14 @@ final class BrokerDecisions {
                         .noneMatch(first -> first.directory().equals(directory))) {
             entry.addRecord(new MetadataRecord.DirectoryReturned(directory, start.allReplicasDamaged()));
         }
-        Set<PartitionId> damagedPartitions = new HashSet<>(start.damagedPartitions());
+
         changePartitions(brokerId, change -> {
             change.removeBroker(brokerId, entry.getInputs().hasRecentHeartbeat());
             if (previous != null && !previous.directoryId().equals(start.directoryId())) {
                 change.suspendEligibility(new ReplicaDirectory(brokerId, previous.directoryId()));
             }
             change.resumeEligibility(directory);
-            if (previous == null || start.allReplicasDamaged() || damagedPartitions.contains(change.getPartitionId())) {
+            if (previous == null || start.allReplicasDamaged()) {
                 change.removeEligibility(brokerId);
             } else {
                 change.markRestarted(brokerId);

@@ -1,8 +1,6 @@
 package io.tierlog.metadata.rpc;
 
 import io.tierlog.common.Endpoint;
-import io.tierlog.common.PartitionId;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId the cluster to which its data directory belongs, or null for a new directory
  * @param startId identifies the process
  * @param allReplicasDamaged any replica may have lost synced records
- * @param damagedPartitions the replicas that may have lost synced records
  */
 public record BrokerStart(
         @Nullable UUID clusterId,
@@ -24,8 +21,7 @@ public record BrokerStart(
         Endpoint replicationAddress,
         @Nullable String rack,
         int shardCount,
-        boolean allReplicasDamaged,
-        List<PartitionId> damagedPartitions) {
+        boolean allReplicasDamaged) {
     /** Creates the start of a broker without an external listener. */
     public BrokerStart(
             @Nullable UUID clusterId,
@@ -36,8 +32,7 @@ public record BrokerStart(
             Endpoint replicationAddress,
             @Nullable String rack,
             int shardCount,
-            boolean allReplicasDamaged,
-            List<PartitionId> damagedPartitions) {
+            boolean allReplicasDamaged) {
         this(
                 clusterId,
                 brokerId,
@@ -48,7 +43,6 @@ public record BrokerStart(
                 replicationAddress,
                 rack,
                 shardCount,
-                allReplicasDamaged,
-                damagedPartitions);
+                allReplicasDamaged);
     }
 }

@@ -1,6 +1,7 @@
 package io.tierlog.metadata.wire;
 
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.codec.MetadataCodec;
 import java.util.List;
 
 /**
@@ -14,6 +15,10 @@ import java.util.List;
  */
 public record LogEntry(long term, long leadershipId, long baseIndex, long wallClockMs, List<MetadataRecord> records) {
     public static final long UNKNOWN_WALL_CLOCK = -1;
+
+    public static LogEntry decodeEntry(byte[] bytes) {
+        return MetadataCodec.decodeValue(bytes, LogEntry.class);
+    }
 
     /** Returns whether the entry changes more than the cluster time and the committed offsets. */
     public boolean hasDecisions() {

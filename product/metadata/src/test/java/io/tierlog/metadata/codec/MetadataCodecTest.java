@@ -16,7 +16,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class MetadataCodecTest {
-    private final byte[] entry = MetadataCodec.encodeEntry(
+    private final byte[] entry = MetadataCodec.encodeValue(
             new LogEntry(4, 5, 6, 7, List.of(new MetadataRecord.ClusterFormatted(new UUID(1, 2), 3))));
 
     @Test
@@ -24,7 +24,7 @@ class MetadataCodecTest {
         for (int index = 0; index < entry.length; index++) {
             byte[] damaged = entry.clone();
             damaged[index] ^= 1;
-            assertThatIllegalArgumentException().isThrownBy(() -> MetadataCodec.decodeEntry(damaged));
+            assertThatIllegalArgumentException().isThrownBy(() -> LogEntry.decodeEntry(damaged));
         }
     }
 
@@ -32,7 +32,7 @@ class MetadataCodecTest {
     void refusesANewerVersion() {
         byte[] newer = new BlobFormat("Metadata", ByteBuffer.wrap(entry).getInt(), 3).encode(new byte[0]);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> MetadataCodec.decodeEntry(newer))
+                .isThrownBy(() -> LogEntry.decodeEntry(newer))
                 .withCauseInstanceOf(NewerVersionException.class);
     }
 

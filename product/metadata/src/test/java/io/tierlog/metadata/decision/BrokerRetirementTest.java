@@ -57,7 +57,7 @@ class BrokerRetirementTest {
         cluster.setStatus(Status.FENCED, 4);
         cluster.sendRequest(new UnregisterBroker(4));
 
-        assertThat(cluster.registerBroker(cluster.createStart(4, cluster.createId(), null, List.of())))
+        assertThat(cluster.registerBroker(cluster.createStart(4, cluster.createId(), null, false)))
                 .isGreaterThan(previousEpoch);
     }
 }

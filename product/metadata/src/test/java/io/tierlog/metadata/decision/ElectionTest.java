@@ -111,8 +111,7 @@ class ElectionTest {
     @Test
     void electsTheOnlyEligibleReplicaAfterDamage() {
         cluster.restartBrokers(1, 2);
-        cluster.registerBroker(
-                cluster.createStart(3, cluster.image.getBroker(3).directoryId(), null, List.of(partition)));
+        cluster.registerBroker(cluster.createStart(3, cluster.image.getBroker(3).directoryId(), null, true));
         assertThat(getState().eligibleReplicas()).containsExactly(2);
         cluster.reportLog(partition, 2, 0, 5);
         assertThat(getState().leaderId()).isEqualTo(2);
@@ -187,7 +186,7 @@ class ElectionTest {
 
     @Test
     void registersOncePerStartAndRefusesAnotherCluster() {
-        BrokerStart start = cluster.createStart(1, cluster.createId(), null, List.of());
+        BrokerStart start = cluster.createStart(1, cluster.createId(), null, false);
         long brokerEpoch = cluster.registerBroker(start);
         cluster.proposeIsr(partition, 1, 2, 3);
         assertThat(cluster.registerBroker(start)).isEqualTo(brokerEpoch);
@@ -203,8 +202,7 @@ class ElectionTest {
                         start.clientAddress(),
                         null,
                         1,
-                        false,
-                        List.of())));
+                        false)));
     }
 
     @Test

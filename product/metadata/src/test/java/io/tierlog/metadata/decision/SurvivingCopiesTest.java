@@ -179,7 +179,7 @@ class SurvivingCopiesTest {
     }
 
     private void startWithDirectory(int brokerId, UUID directoryId) {
-        cluster.registerBroker(cluster.createStart(brokerId, directoryId, null, List.of()));
+        cluster.registerBroker(cluster.createStart(brokerId, directoryId, null, false));
     }
 
     private void recordCommit(int epoch, long endOffset) {

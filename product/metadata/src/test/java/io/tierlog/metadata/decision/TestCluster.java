@@ -59,7 +59,7 @@ final class TestCluster {
     TestCluster(int brokerCount, IntFunction<String> getRack) {
         runOperation(entry -> entry.formatCluster(CLUSTER_ID, 1000));
         for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
-            registerBroker(createStart(brokerId, createId(), getRack.apply(brokerId), List.of()));
+            registerBroker(createStart(brokerId, createId(), getRack.apply(brokerId), false));
         }
     }
 
@@ -77,9 +77,9 @@ final class TestCluster {
         } finally {
             LogEntry logEntry = new LogEntry(
                     1, 2, image.position().index(), LogEntry.UNKNOWN_WALL_CLOCK, List.copyOf(entry.getRecords()));
-            byte[] bytes = MetadataCodec.encodeEntry(logEntry);
+            byte[] bytes = MetadataCodec.encodeValue(logEntry);
             lastEntrySizeBytes = bytes.length;
-            LogEntry decodedEntry = MetadataCodec.decodeEntry(bytes);
+            LogEntry decodedEntry = LogEntry.decodeEntry(bytes);
             assertThat(decodedEntry).isEqualTo(logEntry);
             image = image.applyEntry(new MetadataPosition(1, image.position().index() + 1), decodedEntry.records());
         }
@@ -105,10 +105,9 @@ final class TestCluster {
         return new UUID(random.nextLong(), random.nextLong());
     }
 
-    BrokerStart createStart(int brokerId, UUID directoryId, String rack, List<PartitionId> damagedPartitions) {
+    BrokerStart createStart(int brokerId, UUID directoryId, String rack, boolean damaged) {
         Endpoint address = new Endpoint("127.0.0.1", 9091 + brokerId);
-        return new BrokerStart(
-                CLUSTER_ID, brokerId, createId(), directoryId, address, address, rack, 1, false, damagedPartitions);
+        return new BrokerStart(CLUSTER_ID, brokerId, createId(), directoryId, address, address, rack, 1, damaged);
     }
 
     long registerBroker(BrokerStart start) {
@@ -117,13 +116,13 @@ final class TestCluster {
 
     void restartBrokers(int... brokerIds) {
         for (int brokerId : brokerIds) {
-            registerBroker(createStart(brokerId, image.getBroker(brokerId).directoryId(), null, List.of()));
+            registerBroker(createStart(brokerId, image.getBroker(brokerId).directoryId(), null, false));
         }
     }
 
     void eraseBrokers(int... brokerIds) {
         for (int brokerId : brokerIds) {
-            registerBroker(createStart(brokerId, createId(), null, List.of()));
+            registerBroker(createStart(brokerId, createId(), null, false));
         }
     }
 
