@@ -46,4 +46,8 @@ downloads, threads, cached copies). The first three cancelled the fairness of th
 - Each share keeps its own virtual clock. With a common one, traffic in another share advances the clock, and the order becomes round-robin.
 - Memory and threads stay two things: admitted reads amount to hundreds of MiB, and a look-up must not queue behind them for a thread.
 
+Sharing by user and client id first made the wide-fetch scenario of `ReadScenariosTest` slower: 140 s in two runs, against 52 and 66 s before, on a busy
+machine. One of its clients reconnects for each fetch, and then waited behind the results of its own closed connections. A read now passes to
+the client's next connection. The scenario took 32 s in one run, and the leader read 0.48 GB from the cache instead of 1.45 GB.
+
 The replay rate was not measured again for this change.
