@@ -29,4 +29,5 @@ A 3 MB request of 50 gzip batches that each expand to 60 MiB occupied its event 
 - The Snappy decoder holds a whole block on the heap. Batches above 8 MiB therefore share one thread, which bounds that memory to
   one block and keeps them out of the queue of smaller batches.
 
-An uncompressed batch always stays on the loop; it has at most 16 MiB. Timestamp searches already decompress on the threads of cold reads.
+An uncompressed batch always stays on the loop; it has at most 16 MiB. Timestamp searches already decompress on the threads of cold reads,
+and they too decode one large Snappy batch at a time.

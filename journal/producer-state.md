@@ -75,7 +75,7 @@ entries in proportion to its size. A rebuilt follower gets the whole state from 
 and kafkajs then failed for good. Accepting any sequence at once lets a second batch overtake a first one that was refused, or that
 waits at a replaced leader; the first is then lost or reordered.
 
-Recording refusals does not cover the other broker, and they arise in five places before the log. Clients, however, retry in
+Recording refusals does not cover the other broker, and they arise in several places before the log. Clients, however, retry in
 sequence order. So the first attempt gets a retriable error, and the lowest sequence seen is accepted when it comes again. That
 costs one retry, and applies only to ids that can have lost state: those up to the highest that the partition has dropped, and those
 allocated before the last topic deletion or restore. The others still start at 0. What remains: if the first batch is refused

@@ -101,9 +101,7 @@ public final class AppendQueue {
             writer = writers.requireWriter(operation.getPartitionId(), operation.getLeaderEpoch());
             writer.appendBatch(operation);
         } catch (RequestException e) {
-            if (writer != null
-                    && (e.getError() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-                            || e.getError() == Errors.UNKNOWN_PRODUCER_ID)) {
+            if (writer != null && e.getError() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
                 writer.refuseAfterConfirmation(operation, e);
             } else {
                 operation.failAppend(e);

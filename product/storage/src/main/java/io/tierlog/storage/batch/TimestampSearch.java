@@ -6,10 +6,17 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.TimestampMatch;
 import java.io.IOException;
 import java.util.Objects;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** Timestamp look-ups in the readable bytes of a buffer, which are verified batches. They may decompress batches. */
 public final class TimestampSearch {
+    /** A Snappy batch above this size can hold a block of more than 8 MiB, which its decoder allocates whole. */
+    private static final int LARGE_SNAPPY_BYTES = 380_000;
+
+    /** Limits the searches of all threads to one such block at a time. */
+    private static final Object LARGE_SNAPPY_LOCK = new Object();
+
     private TimestampSearch() {}
 
     /** Returns the first record in {@code range} with a timestamp at or after {@code timestamp}, or null. */
@@ -64,6 +71,17 @@ public final class TimestampSearch {
 
     /** Returns the first record in {@code range} that reaches {@code timestamp}, or else the first of the maxima. */
     private static @Nullable TimestampMatch searchBatch(ByteBuf batches, int index, long timestamp, OffsetRange range)
+            throws IOException {
+        if (RecordBatches.getCodecId(batches, index) == CompressionType.SNAPPY.id
+                && RecordBatches.getSizeBytes(batches, index) > LARGE_SNAPPY_BYTES) {
+            synchronized (LARGE_SNAPPY_LOCK) {
+                return scanBatch(batches, index, timestamp, range);
+            }
+        }
+        return scanBatch(batches, index, timestamp, range);
+    }
+
+    private static @Nullable TimestampMatch scanBatch(ByteBuf batches, int index, long timestamp, OffsetRange range)
             throws IOException {
         long baseOffset = RecordBatches.getBaseOffset(batches, index);
         int epoch = RecordBatches.getLeaderEpoch(batches, index);
