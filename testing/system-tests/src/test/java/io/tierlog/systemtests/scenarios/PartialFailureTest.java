@@ -141,8 +141,8 @@ class PartialFailureTest {
             relay.setRefusing(true);
             cluster.killNodes(OTHER_BROKERS);
             for (int index = 0; index < OTHER_BROKERS.length; index++) {
-                String setting = "replication.port=" + (cluster.getBasePort() + SPARE_PORT_OFFSET + index);
-                editSettings(OTHER_BROKERS[index], text -> text.replaceAll("replication\\.port=\\d+", setting));
+                String setting = "\nreplication.port=" + (cluster.getBasePort() + SPARE_PORT_OFFSET + index);
+                editSettings(OTHER_BROKERS[index], text -> text + setting);
             }
             cluster.startNodes(OTHER_BROKERS);
             waitForReadiness(503, "reaches neither");
