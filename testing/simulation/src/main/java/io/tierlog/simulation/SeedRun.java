@@ -119,7 +119,7 @@ public final class SeedRun {
         runIncident(faults);
         LOG.info("Ending the faults");
         faults.stopFaults();
-        new Operator(cluster, checker).undrainBrokers();
+        new Operator(cluster, checker).finishPartitionCreation(workload);
         workload.finishClients();
         faults.checkIntactDisks();
     }

@@ -33,7 +33,6 @@ public final class Workload {
     private List<PartitionId> offsetsPartitions = List.of();
     private Duration produceInterval = Duration.ZERO;
     private int requestedPartitionCount;
-    private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
     private boolean discovering;
     private boolean reading;
 
@@ -101,8 +100,8 @@ public final class Workload {
     }
 
     /** Repeats the request of {@link #requestPartition}. */
-    public void createRequestedPartitions() {
-        creation = cluster.sendToController(
+    public CompletableFuture<?> createRequestedPartitions() {
+        return cluster.sendToController(
                 new ControllerRequest.CreatePartitions(getTopicId(), requestedPartitionCount, List.of(), false));
     }
 
@@ -125,21 +124,14 @@ public final class Workload {
         probers.forEach(OffsetProber::startProbing);
     }
 
-    /** Runs until the requested partitions exist, so that no request adds one later, and ends such requests. */
-    public void finishPartitionCreation() {
-        simulation.runUntil(() -> {
-            if (creation.isDone() && !hasRequestedPartitions()) {
-                createRequestedPartitions();
-            }
-            return hasRequestedPartitions();
-        });
+    /** Starts the clients of the last new partitions, and makes {@link #requestPartition} do nothing. */
+    public void stopAddingPartitions() {
         discoverPartitions();
         discovering = false;
     }
 
     /** Runs until the cluster is healthy and every client has finished its work. No fault may be active. */
     public void finishClients() {
-        finishPartitionCreation();
         producers.forEach(SimulatedProducer::stopProducing);
         replayConsumers.forEach(SimulatedConsumer::stopConsuming);
         simulation.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isIdle));
@@ -176,7 +168,7 @@ public final class Workload {
         consumer.stopConsuming();
     }
 
-    private boolean hasRequestedPartitions() {
+    public boolean hasRequestedPartitions() {
         return requestedPartitionCount == 0
                 || cluster.getImage().getPartition(new PartitionId(getTopicId(), requestedPartitionCount - 1)) != null;
     }

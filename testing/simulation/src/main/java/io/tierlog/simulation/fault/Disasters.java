@@ -94,8 +94,7 @@ public final class Disasters {
         }
         // Each old disk must lack a record of every partition whose loss the cluster has to notice.
         faults.stopFaults();
-        operator.undrainBrokers();
-        workload.finishPartitionCreation();
+        operator.finishPartitionCreation(workload);
         cluster.waitUntilHealthy();
         workload.getPartitions().forEach(partitionId -> workload.produceBatches(partitionId, 1));
         workload.getCommitters().forEach(SimulatedCommitter::awaitCommit);
@@ -167,7 +166,6 @@ public final class Disasters {
     public void recoverBesideIsolatedReplicas() {
         settleDiskFaults();
         faults.stopFaults();
-        operator.undrainBrokers();
         // A reader that moves between both leaders would see the latest offset decrease.
         workload.stopReaders();
         cluster.waitUntilHealthy();
@@ -276,7 +274,6 @@ public final class Disasters {
         }
         runRandomTime(2_000);
         faults.stopFaults();
-        operator.undrainBrokers();
         operator.repeatUntil(
                 "healthy partitions",
                 () -> cluster.isHealthy()

@@ -6,6 +6,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.client.InvariantChecker;
+import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -52,24 +53,23 @@ public final class Operator {
         checker.acceptRestore();
     }
 
-    /** Runs until no broker is drained. */
-    public void undrainBrokers() {
-        repeatUntil(
-                "undrained brokers",
-                () -> cluster.getImage().brokers().values().stream().noneMatch(BrokerRegistration::drained),
-                () -> CompletableFuture.allOf(cluster.getBrokers().stream()
-                        .map(broker -> cluster.sendToController(
-                                new ControllerRequest.SetBrokerDrained(broker.getBrokerId(), false)))
-                        .toArray(CompletableFuture<?>[]::new)));
+    /** Runs until the partitions that the workload has requested exist, so that no request adds one later. */
+    public void finishPartitionCreation(Workload workload) {
+        repeatUntil("the requested partitions", workload::hasRequestedPartitions, workload::createRequestedPartitions);
+        workload.stopAddingPartitions();
     }
 
-    /** Runs {@code command} about once a second until {@code isDone} holds. */
+    /** Runs {@code command} about once a second until {@code isDone} holds, and undoes drains, which may arrive late. */
     public void repeatUntil(String goal, BooleanSupplier isDone, Supplier<CompletableFuture<?>> command) {
         long deadlineNanos = simulation.getNowNanos() + Duration.ofMinutes(2).toNanos();
         while (!isDone.getAsBoolean()) {
             if (simulation.getNowNanos() > deadlineNanos) {
                 throw new AssertionError("The operator's commands did not achieve " + goal);
             }
+            cluster.getImage().brokers().values().stream()
+                    .filter(BrokerRegistration::drained)
+                    .forEach(broker ->
+                            cluster.sendToController(new ControllerRequest.SetBrokerDrained(broker.brokerId(), false)));
             CompletableFuture<?> result = command.get();
             simulation.runUntil(result::isDone);
             simulation.tryRunUntil(isDone, Duration.ofSeconds(1));

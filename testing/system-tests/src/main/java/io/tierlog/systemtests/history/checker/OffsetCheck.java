@@ -31,11 +31,20 @@ final class OffsetCheck {
             report.addCount("ListOffsets answers: " + query.kind(), 1);
             checkOffsetWasSent(query);
             switch (query.kind()) {
-                case LATEST -> checkMinimum(ViolationKind.LATEST_OFFSET_TOO_LOW, query, partition.committedEnd);
-                case EARLIEST -> checkMinimum(ViolationKind.EARLIEST_OFFSET_TOO_LOW, query, partition.logStart);
-                case LATEST_TIERED -> checkMinimum(ViolationKind.TIERED_OFFSET_TOO_LOW, query, partition.remoteEnd);
+                case LATEST ->
+                    checkMinimum(
+                            ViolationKind.LATEST_OFFSET_TOO_LOW,
+                            query,
+                            partition.committedEnd.getValueBefore(query.startNanos()));
+                case EARLIEST ->
+                    checkMinimum(ViolationKind.EARLIEST_OFFSET_TOO_LOW, query, partition.getMinStartOffset(query));
+                case LATEST_TIERED ->
+                    checkMinimum(
+                            ViolationKind.TIERED_OFFSET_TOO_LOW,
+                            query,
+                            partition.remoteEnd.getValueBefore(query.startNanos()));
                 case EARLIEST_LOCAL -> {
-                    checkMinimum(ViolationKind.EARLIEST_OFFSET_TOO_LOW, query, partition.logStart);
+                    checkMinimum(ViolationKind.EARLIEST_OFFSET_TOO_LOW, query, partition.getMinStartOffset(query));
                     checkEviction(query);
                 }
                 case TIMESTAMP, MAX_TIMESTAMP -> checkTimestampSearch(query);
@@ -43,8 +52,7 @@ final class OffsetCheck {
         }
     }
 
-    private void checkMinimum(ViolationKind kind, OffsetQuery query, LowerBound bound) {
-        long minimum = bound.getValueBefore(query.startNanos());
+    private void checkMinimum(ViolationKind kind, OffsetQuery query, long minimum) {
         if (PartitionHistory.getImpliedEndOffset(query) < minimum) {
             reportAnswer(kind, query, "a client had already learned offset=" + minimum);
         }
@@ -78,8 +86,7 @@ final class OffsetCheck {
 
     /** Only the offsets that were visible during the whole call can contradict the answer. */
     private void checkTimestampSearch(OffsetQuery query) {
-        long startOffset =
-                partition.findAnswerAfter(QueryKind.EARLIEST, query.endNanos()).orElse(Long.MAX_VALUE);
+        long startOffset = partition.findMaxStartOffset(query.startNanos(), query.endNanos());
         long endOffset = partition.committedEnd.getValueBefore(query.startNanos());
         boolean isMaximum = query.kind() == QueryKind.MAX_TIMESTAMP;
         long betterOffset;
@@ -87,7 +94,7 @@ final class OffsetCheck {
             betterOffset = findTimestamp(startOffset, endOffset, isMaximum ? 0 : query.targetTimestamp());
         } else {
             Send send = partition.findRecord(query.offset());
-            if (query.offset() < partition.logStart.getValueBefore(query.startNanos())
+            if (query.offset() < partition.getMinStartOffset(query)
                     || query.timestamp() < query.targetTimestamp()
                     || (send != null && send.timestamp() != query.timestamp())) {
                 reportAnswer(

@@ -38,7 +38,7 @@ final class PartitionHistory {
     /** The committed record at each offset, or null where no client has learned it. */
     final List<@Nullable Send> log = new ArrayList<>();
 
-    private final Map<QueryKind, NavigableMap<Long, Long>> answersByStartTime = new EnumMap<>(QueryKind.class);
+    private final Map<QueryKind, NavigableMap<Long, OffsetQuery>> answersByStartTime = new EnumMap<>(QueryKind.class);
 
     private final List<Long> restoreTimesNanos = new ArrayList<>();
 
@@ -50,6 +50,24 @@ final class PartitionHistory {
     void addRestore(long timeNanos) {
         restoreTimesNanos.add(timeNanos);
         logStart.resetValue(timeNanos);
+    }
+
+    /** Returns the lowest earliest offset that may be in force during {@code query}. */
+    long getMinStartOffset(OffsetQuery query) {
+        return hasRestoreBetween(query.startNanos(), query.endNanos())
+                ? 0
+                : logStart.getValueBefore(query.startNanos());
+    }
+
+    /** Returns an upper bound on the earliest offset from {@code startNanos} to {@code endNanos}. */
+    long findMaxStartOffset(long startNanos, long endNanos) {
+        return hasRestoreBetween(startNanos, endNanos)
+                ? Long.MAX_VALUE
+                : findAnswerAfter(QueryKind.EARLIEST, endNanos).orElse(Long.MAX_VALUE);
+    }
+
+    private boolean hasRestoreBetween(long startNanos, long endNanos) {
+        return restoreTimesNanos.stream().anyMatch(timeNanos -> startNanos < timeNanos && timeNanos < endNanos);
     }
 
     boolean isInGap(long offset) {
@@ -67,7 +85,7 @@ final class PartitionHistory {
 
     void addAnswer(OffsetQuery query) {
         answeredQueries.add(query);
-        answersByStartTime.computeIfAbsent(query.kind(), _ -> new TreeMap<>()).put(query.startNanos(), query.offset());
+        answersByStartTime.computeIfAbsent(query.kind(), _ -> new TreeMap<>()).put(query.startNanos(), query);
         committedEnd.addObservation(query.endNanos(), getImpliedEndOffset(query));
         if (query.kind() == QueryKind.EARLIEST) {
             logStart.addObservation(query.endNanos(), query.offset());
@@ -93,11 +111,10 @@ final class PartitionHistory {
                 .higherEntry(timeNanos);
         if (entry == null
                 || (kind == QueryKind.EARLIEST
-                        && restoreTimesNanos.stream()
-                                .anyMatch(restoreNanos -> timeNanos < restoreNanos && restoreNanos < entry.getKey()))) {
+                        && hasRestoreBetween(timeNanos, entry.getValue().endNanos()))) {
             return OptionalLong.empty();
         }
-        return OptionalLong.of(entry.getValue());
+        return OptionalLong.of(entry.getValue().offset());
     }
 
     @Nullable
