@@ -1,5 +1,6 @@
 package io.tierlog.simulation.fault;
 
+import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulatedio.StoreFault;
@@ -8,12 +9,15 @@ import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -154,10 +158,19 @@ public final class Outages {
     }
 
     private static void checkCapacity(SimulatedBroker broker, long capacityBytes) {
-        long usedBytes = broker.getNode().getDisk().getUsedBytes();
-        if (usedBytes > capacityBytes) {
-            throw new AssertionError("Capacity: brokerId=%d has usedBytes=%d, above capacityBytes=%d"
-                    .formatted(broker.getBrokerId(), usedBytes, capacityBytes));
+        SimulatedDisk disk = broker.getNode().getDisk();
+        // A power loss may bring deleted files back, which only the next start can remove.
+        if (disk.getUsedBytes() > capacityBytes && broker.findReadyBroker() != null) {
+            throw new AssertionError("Capacity: brokerId=%d has usedBytes=%d, above capacityBytes=%d: %s"
+                    .formatted(
+                            broker.getBrokerId(),
+                            disk.getUsedBytes(),
+                            capacityBytes,
+                            disk.listFiles().stream()
+                                    .collect(Collectors.groupingBy(
+                                            Path::getParent,
+                                            TreeMap::new,
+                                            Collectors.summingLong(disk::getFileSize)))));
         }
     }
 }
