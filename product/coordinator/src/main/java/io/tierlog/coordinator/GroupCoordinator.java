@@ -101,7 +101,7 @@ public final class GroupCoordinator {
                 GroupOperation.createDeferred(groups -> MembershipRequests.joinGroup(groups.table(), origin, request)));
     }
 
-    /** During a load the member is told to join again, since clients do not retry this request. */
+    /** During a load the response is REBALANCE_IN_PROGRESS, since clients do not retry this request. */
     public CompletableFuture<SyncGroupResponseData> syncGroup(SyncGroupRequestData request) {
         return answerDuringLoad(
                 submitRequest(
@@ -186,7 +186,7 @@ public final class GroupCoordinator {
                                 Stream.concat(first.stream(), second.stream()).toList());
             }
         }
-        // NOT_COORDINATOR means nothing to a client that asks every broker.
+        // Clients send ListGroups to every broker, and do not retry it on NOT_COORDINATOR.
         return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(new RequestException(
                 Errors.COORDINATOR_LOAD_IN_PROGRESS, "Some groups are unavailable: " + failure.getMessage())));
     }

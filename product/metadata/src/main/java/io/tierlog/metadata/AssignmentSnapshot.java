@@ -8,7 +8,7 @@ import java.util.UUID;
 
 /**
  * The brokers, topics and partition states of the image at {@code index} of {@code generation}. A broker stores it
- * beside its logs, so that a restore from an older snapshot learns where the records are.
+ * beside its logs, so that a restore from an older snapshot can locate the records.
  */
 public record AssignmentSnapshot(
         UUID clusterId, int generation, long index, List<BrokerRegistration> brokers, List<TopicAssignment> topics) {

@@ -32,7 +32,7 @@ public record BrokerRegistration(
         ACTIVE,
         /** Stopping gracefully. */
         STOPPING,
-        /** Silent or disconnected. It becomes active again with its next heartbeat. */
+        /** Without recent heartbeats, or disconnected. It becomes active again with its next heartbeat. */
         FENCED
     }
 

@@ -6,7 +6,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * What a restored cluster knows of the previous generation: the assignments up to {@code index} of {@code generation}.
+ * The state of the previous generation that a restored image has: the assignments up to {@code index} of {@code generation}.
  *
  * @param directories the data directory that each broker had then
  * @param firstStarts the directories with which brokers have registered since the restore, and whether each was damaged

@@ -27,7 +27,7 @@ record RetentionDryRun(String topic, int partitionCount, long deletedBytes, List
     /** The offsets {@code [startOffset, endOffset)} of one partition, and their size as produced. */
     record Deletion(int partition, long startOffset, long endOffset, long sizeBytes) {}
 
-    /** Asks every leader. It fails unless all partitions are covered, since a partial result would understate the deletion. */
+    /** Queries every leader. It fails unless all partitions are covered, since a partial result would understate the deletion. */
     static RetentionDryRun fetchResult(OperatorClient client, OperatorRequest.PreviewRetention request)
             throws IOException, InterruptedException {
         ClusterDescription cluster = client.sendRequest(new OperatorRequest.DescribeCluster());

@@ -90,7 +90,7 @@ public final class UserCommand {
                             .orElse("");
             checkUsage(!password.isEmpty(), "The first line of --password-file is empty");
             try (Admin admin = createAdmin()) {
-                // The file comes first, so that no password takes effect that nobody knows.
+                // The file comes first, so that a generated password is stored before it takes effect.
                 if (outputFile != null) {
                     PrivateFiles.createFile(outputFile, formatClientSettings(password));
                 }

@@ -2,7 +2,7 @@ package io.tierlog.cli.placement;
 
 import org.jspecify.annotations.Nullable;
 
-/** One broker as the planner sees it. */
+/** One broker in the input of {@link PlacementPlanner}. */
 record BrokerNode(int brokerId, @Nullable String rack, int shardCount, Availability availability) {
     /** What the planner may do with a broker. */
     public enum Availability {

@@ -318,7 +318,8 @@ public final class ClassicGroup implements Membership {
         member.renewSession();
         JoinGroupResponseData response = rebalancer.createJoinResponse(member);
         if (rebalancer.isLeader(member)) {
-            // A stable group ignores a new assignment. An older client computes one unless it believes that another
+            // A stable group ignores a new assignment. An older client computes one unless the response shows that
+            // another
             // member leads.
             if (JoinGroupRequest.supportsSkippingAssignment(origin.version())) {
                 response.setSkipAssignment(true);

@@ -334,7 +334,7 @@ public final class ConsumerGroup implements Membership {
         return changed;
     }
 
-    /** Checks the limits for a member that gives up {@code replaced}, or for a new member if that is null. */
+    /** Checks the limits for a member whose entry {@code replaced} is replaced, or for a new member if that is null. */
     private SubscriptionIndex.Entry prepareSubscription(
             Subscription subscription, SubscriptionIndex.@Nullable Entry replaced) {
         config.checkMemberBytes("subscription", SubscriptionIndex.estimateBytes(subscription));

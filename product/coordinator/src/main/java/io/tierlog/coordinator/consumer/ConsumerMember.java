@@ -26,7 +26,7 @@ final class ConsumerMember {
     /** The partitions that the member may use, each with the member epoch in which it received it. */
     final NavigableMap<PartitionId, Integer> assigned = new TreeMap<>();
 
-    /** The partitions that the member was told to give up and may still be using, with the same epochs. */
+    /** The revoked partitions whose release the member has not confirmed, with the same epochs. */
     final NavigableMap<PartitionId, Integer> revoking = new TreeMap<>();
 
     NavigableSet<PartitionId> target = new TreeSet<>();

@@ -38,7 +38,7 @@ final class MemberDescriptions {
                 .setMemberType(CONSUMER_MEMBER_TYPE);
     }
 
-    /** Describes the member in the classic protocol's terms, for tools that know only DescribeGroups. */
+    /** Describes the member in the classic protocol's terms, for tools that support only DescribeGroups. */
     static DescribedGroupMember describeAsClassic(ConsumerMember member, MetadataImage image) {
         List<TopicPartition> partitions = describePartitions(member.assigned.keySet(), image).topicPartitions().stream()
                 .flatMap(

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /**
  * The session of a KIP-848 member. The time without a heartbeat is stored in steps, and the next coordinator continues
- * from there; otherwise frequent failovers would keep a dead member's partitions assigned. Time without a coordinator
+ * from there; otherwise frequent failovers would keep a failed member's partitions assigned. Time without a coordinator
  * does not count. Owned by the shard.
  */
 final class MemberSession {

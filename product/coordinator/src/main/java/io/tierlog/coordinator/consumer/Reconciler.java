@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the members of one group toward their targets, so that a partition never has two holders: a member first gives up
+ * Moves the members of one group toward their targets, so that a partition never has two holders: a member first releases
  * what it loses, then enters the assignment epoch, and gets each new partition once that is free. Owned by the shard.
  *
  * <p>A report without a partition proves its release only if an earlier report had it; otherwise the member may be about to
@@ -23,7 +23,7 @@ final class Reconciler {
     /**
      * Takes the next steps for {@code member}, and returns whether its state changed.
      *
-     * @param reportedPartitions what the member says that it owns, or null if that is unchanged
+     * @param reportedPartitions the {@code topicPartitions} of the heartbeat, or null if that is unchanged
      */
     boolean reconcileMember(
             ConsumerMember member,

@@ -78,7 +78,7 @@ final class SubscriptionIndex {
     /**
      * Returns the entry for {@code subscription} without adding it; throws if it is invalid or exceeds a limit.
      *
-     * @param replaced the entry that the member gives up for it
+     * @param replaced the member's previous entry
      */
     Entry prepareEntry(Subscription subscription, @Nullable Entry replaced) {
         Entry existing = entries.get(subscription);

@@ -23,7 +23,7 @@ public interface Membership {
     /** Returns the cluster time of the last change; for an empty group, when its last member left. */
     long getChangeTimeMs();
 
-    /** Returns the topics that the members read, or nothing if the coordinator cannot know them. */
+    /** Returns the topics that the members read, or nothing if their metadata is opaque. */
     Optional<Set<String>> findSubscribedTopics();
 
     /** Throws unless the member may commit offsets of {@code partitionIds}. */

@@ -32,7 +32,7 @@ public final class AdminRequests {
         return table.requireGroup(groupId).getMembership().describeMembers();
     }
 
-    /** Describes a KIP-848 group. The refusal of a classic one makes clients ask again with DescribeGroups. */
+    /** Describes a KIP-848 group. The refusal of a classic one makes clients fall back to DescribeGroups. */
     public static ConsumerGroupDescribeResponseData.DescribedGroup describeConsumerGroup(
             GroupTable table, String groupId) {
         if (table.requireGroup(groupId).getMembership() instanceof ConsumerGroup group) {

@@ -18,7 +18,7 @@ import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 
-/** Decides who a user is and what it may do, from the metadata and a node's own settings. Thread-safe. */
+/** Authenticates and authorizes users, from the metadata and a node's own settings. Thread-safe. */
 public final class AccessPolicy {
     public static final List<ScramMechanism> MECHANISMS =
             List.of(ScramMechanism.SCRAM_SHA_512, ScramMechanism.SCRAM_SHA_256);

@@ -123,7 +123,7 @@ public final class Permissions {
         }
     }
 
-    /** The message omits the resource's name, which a client that sent an id may not know. */
+    /** The message omits the resource's name, which must not be disclosed to a client that sent an id. */
     private RequestException createRefusal(Errors error, AclOperation operation, String resource) {
         return new RequestException(
                 error, "principal=%s lacks the permission %s on %s".formatted(principal, operation, resource));

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 
 /**
- * Adds to a restored image what a broker's {@link AssignmentSnapshot} knows beyond it: brokers, topics, partitions and
+ * Adds to a restored image what a broker's {@link AssignmentSnapshot} contains beyond it: brokers, topics, partitions and
  * moved replicas. A partition that has had an election or a recovery since the restore keeps its state.
  */
 final class AssignmentAdoption {

@@ -45,7 +45,7 @@ final class CompletenessChecks {
     /**
      * Returns whether no later assignment of the previous generation can hold records that {@code reporterIds} lack. A
      * leader stores an assignment before a new replica joins its ISR, and a replica before it acknowledges a record. So
-     * it suffices to hear from all replicas, or from all but fewer than {@code minIsrSize} brokers of the cluster.
+     * it suffices to have reports from all replicas, or from all but fewer than {@code minIsrSize} brokers of the cluster.
      */
     boolean excludesUnknownAssignment(PartitionState state, List<Integer> reporterIds) {
         return state.restoreReportCount() == 0

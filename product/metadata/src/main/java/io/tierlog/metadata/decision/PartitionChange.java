@@ -196,7 +196,7 @@ final class PartitionChange {
         electReadOnlyLeader(newRecovery.brokerId());
     }
 
-    /** Gives up the records above the remote end offset, so that every remaining record is uploaded. */
+    /** Discards the records above the remote end offset, so that every remaining record is uploaded. */
     void abandonTail() {
         if (!isr.isEmpty()) {
             // Only a partition that is created in the same entry has a writable leader here.
@@ -218,7 +218,7 @@ final class PartitionChange {
 
     /**
      * Sets the assignment. A broker that leaves it leaves the ISR, the eligible set and the leadership too. It may delete its
-     * log whenever it learns of that, possibly after it has been assigned again. So a removal starts a leader epoch, and a
+     * log whenever it applies that change, possibly after it has been assigned again. So a removal starts a leader epoch, and a
      * subscription or log report of that epoch proves that the deletion is past.
      */
     void setReplicas(List<Integer> newReplicas, List<Integer> newAddingReplicas, List<Integer> newRemovingReplicas) {

@@ -83,7 +83,7 @@ final class ReplicaPlacer {
 
     /** Requires an active broker and {@code replicationFactor} registered ones, not counting drained ones. */
     List<List<Integer>> placeReplicas(int partitionCount, int replicationFactor) {
-        // All leaders come first, so that the choice of followers sees their load.
+        // All leaders come first, so that the choice of followers includes their load.
         int[] leaders = new int[partitionCount];
         Arrays.setAll(leaders, _ -> placeLeader());
         return Arrays.stream(leaders)

@@ -168,7 +168,7 @@ final class UploadDecisions {
                 .remoteLog();
         long offset = request.logStartOffset();
         if (offset > log.endOffset()) {
-            // Only a writable leader knows the high watermark, which bounds the offset.
+            // Only a writable leader has the current high watermark, which bounds the offset.
             entry.requireWritableLeader(request.partitionId(), request.leaderEpoch());
             if (offset - log.endOffset() > PartitionState.OFFSET_CEILING_DISTANCE) {
                 throw new RequestException(

@@ -109,7 +109,7 @@ public sealed interface ControllerRequest<R> {
     /**
      * Raises the log start offset, for DeleteRecords or an internal topic, and queues the segments and pages wholly below it for
      * deletion. Rejected unless {@code leaderEpoch} is current. {@code expiredPageBytes} is the new {@link
-     * PageReference#expiredBytes} of the page that contains the offset, or -1 if the leader does not know it.
+     * PageReference#expiredBytes} of the page that contains the offset, or -1 if that is unknown.
      */
     record AdvanceLogStart(PartitionId partitionId, int leaderEpoch, long logStartOffset, long expiredPageBytes)
             implements ControllerRequest<Done> {}
@@ -192,7 +192,7 @@ public sealed interface ControllerRequest<R> {
      */
     record RecoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds)
             implements ControllerRequest<OffsetRange> {
-        /** Creates a request that gives up no broker. */
+        /** Creates a request that excludes no broker. */
         public RecoverPartition(PartitionId partitionId) {
             this(partitionId, List.of());
         }

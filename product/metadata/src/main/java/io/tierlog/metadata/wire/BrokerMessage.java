@@ -18,7 +18,7 @@ public sealed interface BrokerMessage {
      * Opens a session.
      *
      * @param sessionNumber increases with each session of one start, so that a delayed message cannot replace a later one
-     * @param highestApplied the last entry that this broker's directory has seen, if any
+     * @param highestApplied the last entry that this broker's directory has applied, if any
      * @param hasImage whether the broker holds the image at {@code highestApplied}, so that deltas are sufficient
      */
     record Hello(
@@ -30,12 +30,12 @@ public sealed interface BrokerMessage {
             long wallClockMs)
             implements BrokerMessage {}
 
-    /** Renews the session. With {@code stopping}, the broker asks to be removed from leadership and ISR membership. */
+    /** Renews the session. With {@code stopping}, the broker requests its removal from leadership and ISR membership. */
     record Heartbeat(long wallClockMs, boolean stopping, BrokerCondition condition) implements BrokerMessage {}
 
     /**
      * Replaces the registration with {@code previousBrokerEpoch} (-1 for none). It is ignored if that is not the current
-     * one, so that the delayed message of a dead process cannot replace its successor.
+     * one, so that the delayed message of an ended process cannot replace its successor.
      *
      * @param assignments set if {@link AssignmentSnapshot#isMissingFrom} holds for the broker's image
      */
