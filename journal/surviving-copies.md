@@ -20,9 +20,13 @@ partitions with 32 epochs each took 13.7 MB, near the limit of 16 MiB.
 An offset alone is not enough. A deposed leader's log can end in records that its successor replaced, so the record also has the epochs' start offsets,
 and a recovery cuts there. The simulator then found a successor that committed and lost its disks before its first periodic report. Cutting every log of
 an older epoch at its own high watermark would be safe, but a log's stored high watermark lacks its last batch, and brokers that die together often get
-one more epoch in which nobody leads: acknowledged records would be dropped in the most common case. Holding commits until the controller has the epoch
-would stop an intact ISR that loses the quorum just after an election, and cannot help after a restore. So the leader reports the start at once, and
-the remaining window is a documented limit.
+one more epoch in which nobody leads: acknowledged records would be dropped in the most common case. Reporting the start with the first commit would only narrow the window. So a new
+leader now commits nothing until the controller has recorded its epochs. That commit runs in parallel with the sync of the marker, and a quorum was needed for the
+election a moment earlier anyway. Its effect on the failover time is not measured.
+
+After a restore the epochs since the snapshot are unknown, and a lone disk cannot tell whether all brokers died together or it died first. The recovery then keeps
+the log up to its stored high watermark and retains the rest. An idle shard writes that watermark to its WAL after 20 to 40 ms. With a kill right after the last
+acknowledgement, 944 of 1,000 records stayed at their offsets.
 
 ## Directories that return
 
@@ -42,6 +46,9 @@ follower's new process, on the replacement directory, as the old ISR member. A l
 Two of three reports are no longer always a proof: both replicas may have missed a move, while the leader and the new replica lost their disks. So either all
 replicas report, or fewer than `min.insync.replicas` directories of the whole cluster are missing. The price: after the loss of the controllers and of two brokers'
 disks, partitions with one replica there need a recovery, which loses no record but leaves a gap.
+
+A partition that was added after the snapshot, and whose disks are all lost, leaves no trace. Since it cannot be ruled out while `min.insync.replicas` directories are
+missing, a partition that is added to an older topic then starts above a gap.
 
 ## Recovery
 

@@ -142,8 +142,7 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
 
         // Without the store, only the committed log tells where the new epoch starts.
         store.setOutage(true);
-        producer.produceBatches(10);
-        simulation.runFor(Duration.ofSeconds(1));
+        producer.produceBatches(1);
         eraseDisks(List.of(firstFollower, secondFollower));
         network.healAll();
         store.setOutage(false);
