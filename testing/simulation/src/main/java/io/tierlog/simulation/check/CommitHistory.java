@@ -78,6 +78,11 @@ public final class CommitHistory {
         return nextOffset;
     }
 
+    /** Returns the first offset at or after {@code offset} that has never been deleted or been part of a gap. */
+    public long skipObsoleteOffsets(long offset) {
+        return skipGaps(Math.max(offset, deletedEndOffset));
+    }
+
     /** Returns the last offset at or before {@code offset} that is in no gap, or -1. */
     long skipGapsBackward(long offset) {
         long previousOffset = offset;

@@ -101,7 +101,7 @@ public final class SurvivalCheck {
                 confirmedPartitions.remove(partitionId) ? 0 : Math.min(survivingEndOffset, unprovenOffset);
         for (OffsetRange gap : gaps) {
             // After a restore, a gap may begin with records that were deleted or superseded, and so never uploaded.
-            long startOffset = commits.skipGaps(Math.max(gap.startOffset(), commits.getDeletedEndOffset()));
+            long startOffset = commits.skipObsoleteOffsets(gap.startOffset());
             if (gaps.getLast().endOffset() < commits.getEndOffset()
                     || startOffset < Math.min(gap.endOffset(), requiredEndOffset)) {
                 throw new AssertionError(

@@ -237,7 +237,7 @@ public final class InvariantChecker {
 
     private void checkReplicas(Observation observation, Partition partition) {
         // A leader that a reassignment has removed still commits until it learns of that.
-        // A restored chain ends below evicted segments only if it has met an object with a damaged footer.
+        // A restored chain ends below evicted segments only at a damaged footer, or at uploads that were skipped.
         for (SimulatedBroker broker : cluster.getBrokers()) {
             int brokerId = broker.getBrokerId();
             LocalLog log = broker.findLog(observation.history.getPartitionId());
@@ -245,6 +245,9 @@ public final class InvariantChecker {
                 observation.commits.observeLog(log, cluster.getSimulation().getNowNanos());
                 if (partition.state().replicas().contains(brokerId)
                         && log.getStartOffset() > partition.remoteLog().endOffset()
+                        && log.getStartOffset()
+                                > observation.commits.skipObsoleteOffsets(
+                                        partition.remoteLog().endOffset())
                         && partition.remoteLog().detachedSegments().stream().allMatch(RemoteSegment::hasFooter)) {
                     observation.history.checkCondition(
                             false,
@@ -335,7 +338,7 @@ public final class InvariantChecker {
             expectedOffset = segment.endOffset();
         }
         history.checkCondition(
-                remoteLog.skipGaps(expectedOffset) == remoteLog.endOffset()
+                remoteLog.skipGaps(Math.max(expectedOffset, remoteLog.logStartOffset())) == remoteLog.endOffset()
                         || remoteLog.endOffset() <= remoteLog.logStartOffset(),
                 "One remote chain: the segments end at %d, but remoteEndOffset=%d",
                 expectedOffset,
