@@ -13,6 +13,10 @@ The metadata client's loop queues a task on each serving loop, and the heartbeat
 - **Fencing unconditionally** fences all brokers when one large metadata change or one overload delays them all. So the controller decides:
   it fences at 1.2 s only if most other brokers are below 0.6 s.
 
+Three brokers with one processor each, on a shared machine at load 60, ran `bulk` (p99 3.2 s) and `fleet` at twice their capacity (p99 17 s),
+once each, and no loop waited 1.2 s. Creating 29,000 partitions then fenced the broker that finished last: the majority rule does not cover
+that one. So each 1,000 changed partitions of an image exempt one tick, up to 10 s.
+
 ## Unreachable replication port
 
 Every broker probes every other active one each second, on a connection that it replaces every 30 s.

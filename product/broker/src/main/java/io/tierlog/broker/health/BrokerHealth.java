@@ -5,6 +5,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.wire.BrokerCondition;
 import java.time.Duration;
 import java.util.List;
@@ -97,6 +98,7 @@ public final class BrokerHealth {
         if (image == null || image.brokers() != newImage.brokers()) {
             peers.updateBrokers(newImage.brokers());
         }
+        watchdog.exemptImage(countChangedPartitions(image == null ? MetadataImage.EMPTY : image, newImage));
         image = newImage;
     }
 
@@ -126,6 +128,22 @@ public final class BrokerHealth {
                         : Optional.of("the broker reaches neither an active controller nor another broker");
             case CERTAIN -> Optional.of("the broker is cut off from the active controller");
         };
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static int countChangedPartitions(MetadataImage previousImage, MetadataImage newImage) {
+        if (previousImage.topics() == newImage.topics()) {
+            return 0;
+        }
+        int count = 0;
+        for (Topic topic : newImage.topics().values()) {
+            Topic previousTopic = previousImage.getTopic(topic.topicId());
+            if (previousTopic != topic) {
+                count += topic.listChangedIndexes(previousTopic == null ? List.of() : previousTopic.partitions())
+                        .size();
+            }
+        }
+        return count;
     }
 
     private void handleTick() {
