@@ -17,11 +17,14 @@ import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
 import io.tierlog.tiering.ShardTiering;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
@@ -29,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One event loop and the replicas that it owns. Only {@link #callOnShard} may be called from another thread. */
 final class Shard implements PartitionLookup {
+
+    /** A broker opens the replicas of new partitions at this rate, whatever its shard count, so that its peers keep pace. */
+    private static final int OPENED_REPLICAS_PER_INTERVAL = 256;
+
+    private static final Duration OPEN_INTERVAL = Duration.ofMillis(10);
 
     private final int index;
     private final int shardCount;
@@ -42,6 +50,10 @@ final class Shard implements PartitionLookup {
     private final ShardReads reads;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
 
+    /** New partitions whose replicas are opened in intervals, or by their first request. Opening thousands would stall the shard. */
+    private final SequencedSet<PartitionId> unopenedPartitions = new LinkedHashSet<>();
+
+    private int openedInIntervalCount;
     private @Nullable MetadataImage image;
 
     Shard(
@@ -106,6 +118,10 @@ final class Shard implements PartitionLookup {
     /** Returns the local replica of a partition, and otherwise throws the error that a client should get. */
     Replica getReplica(PartitionId partitionId) {
         Replica replica = replicas.get(partitionId);
+        if (replica == null && unopenedPartitions.remove(partitionId)) {
+            applyPartition(partitionId);
+            replica = replicas.get(partitionId);
+        }
         if (replica != null) {
             return replica;
         }
@@ -148,7 +164,7 @@ final class Shard implements PartitionLookup {
             for (Topic topic : newImage.topics().values()) {
                 Topic previousTopic = previousImage == null ? null : previousImage.getTopic(topic.topicId());
                 if (topic != previousTopic) {
-                    applyTopic(previousTopic, topic);
+                    applyTopic(previousTopic, topic, previousImage == null);
                 }
             }
             if (previousImage != null && previousImage.topicIdsByName() != newImage.topicIdsByName()) {
@@ -161,7 +177,9 @@ final class Shard implements PartitionLookup {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void applyTopic(@Nullable Topic previousTopic, Topic topic) {
+    private void applyTopic(@Nullable Topic previousTopic, Topic topic, boolean isFirstImage) {
+        int previousCount =
+                previousTopic == null ? 0 : previousTopic.partitions().size();
         List<Partition> previousPartitions = previousTopic != null && previousTopic.config() == topic.config()
                 ? previousTopic.partitions()
                 : List.of();
@@ -171,12 +189,40 @@ final class Shard implements PartitionLookup {
             if (partitionId.getShardIndex(shardCount) != index) {
                 continue;
             }
-            if (partition.state().replicas().contains(brokerId)) {
-                replicas.computeIfAbsent(partitionId, id -> openReplica(id, topic, partition))
-                        .updateMetadata(topic, partition);
+            if (!isFirstImage
+                    && partitionIndex >= previousCount
+                    && partition.state().replicas().contains(brokerId)) {
+                unopenedPartitions.add(partitionId);
             } else {
-                deleteReplica(partitionId);
+                unopenedPartitions.remove(partitionId);
+                applyPartition(partitionId);
             }
+        }
+        openNewReplicas();
+    }
+
+    private void openNewReplicas() {
+        while (!unopenedPartitions.isEmpty()
+                && openedInIntervalCount < Math.ceilDiv(OPENED_REPLICAS_PER_INTERVAL, shardCount)) {
+            if (openedInIntervalCount++ == 0) {
+                loop.schedule(OPEN_INTERVAL, () -> {
+                    openedInIntervalCount = 0;
+                    openNewReplicas();
+                });
+            }
+            applyPartition(unopenedPartitions.removeFirst());
+        }
+    }
+
+    /** Opens, updates or deletes the replica of {@code partitionId}, as the current image requires. */
+    private void applyPartition(PartitionId partitionId) {
+        Topic topic = getImage().getTopic(partitionId.topicId());
+        Partition partition = getImage().getPartition(partitionId);
+        if (topic != null && partition != null && partition.state().replicas().contains(brokerId)) {
+            replicas.computeIfAbsent(partitionId, id -> openReplica(id, topic, partition))
+                    .updateMetadata(topic, partition);
+        } else {
+            deleteReplica(partitionId);
         }
     }
 

@@ -65,6 +65,7 @@ public final class GroupCoordinator {
         StateBudget budget = new StateBudget(config.maxBrokerStateBytes(), metrics::recordCapacityRefusal);
         metrics.addBudget(budget);
         Worker patternWorker = environment.threads().createWorker("group-pattern", 1, Threads.Priority.BACKGROUND);
+        Worker encoder = environment.threads().createWorker("group-encoder", 1, Threads.Priority.LIVE);
         for (CoordinatorHost shard : shards) {
             int shardIndex = coordinator.shardCoordinators.size();
             ShardCoordinator shardCoordinator = new ShardCoordinator(
@@ -83,6 +84,7 @@ public final class GroupCoordinator {
                                     leadership,
                                     budget,
                                     patternWorker,
+                                    encoder,
                                     metrics,
                                     failureHandler)));
             coordinator.shardCoordinators.add(shardCoordinator);

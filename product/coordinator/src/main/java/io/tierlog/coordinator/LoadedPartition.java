@@ -64,6 +64,7 @@ final class LoadedPartition {
             OffsetsLog.Leadership leadership,
             StateBudget brokerBudget,
             Worker patternWorker,
+            Worker encoder,
             CoordinatorMetrics metrics,
             Consumer<Throwable> failureHandler) {
         this.config = config;
@@ -71,7 +72,7 @@ final class LoadedPartition {
         this.metrics = metrics;
         this.loop = shard.getEventLoop();
         this.channel = new LogChannel(shard, leadership, loop, shard::getImage, failureHandler);
-        this.writer = new LogWriter(channel, clock, config.maxFragmentBytes(), this::onEntryCommitted);
+        this.writer = new LogWriter(channel, encoder, clock, config.maxFragmentBytes(), this::onEntryCommitted);
         this.confirmer = new LeadershipConfirmer(channel);
         this.deadlines = new Deadlines(loop, clock);
         GroupConfig groupConfig = config.groups();

@@ -112,11 +112,15 @@ final class RequestEncoder {
         if (type.isNullable() && !type.toString().contains("RECORDS") && !isRequired(name)) {
             return null;
         }
-        String topicName = keyIndex < 0 ? WIDE_TOPIC : TOPIC_PREFIX + keyIndex;
+        String fixedName = shape.apiKey() == ApiKeys.CREATE_TOPICS ? "new" : WIDE_TOPIC;
+        String topicName = keyIndex < 0 ? fixedName : TOPIC_PREFIX + keyIndex;
         return switch (type.toString().replace("COMPACT_", "").replace("NULLABLE_", "")) {
-            case "BOOLEAN" -> name.startsWith("include_") || name.startsWith("allow_replication");
+            case "BOOLEAN" ->
+                name.startsWith("include_")
+                        || (name.equals("validate_only") && shape.path().contains("assignments"))
+                        || name.startsWith("allow_replication");
             case "INT8" -> selectCode(name);
-            case "INT16" -> (short) (name.equals("acks") ? -1 : 3);
+            case "INT16" -> (short) (name.equals("acks") || shape.path().contains("assignments") ? -1 : 3);
             case "INT32" -> selectNumber(name, keyIndex);
             case "INT64" -> name.equals("timestamp") ? -1L : 0L;
             case "FLOAT64" -> 1e9;
@@ -150,7 +154,8 @@ final class RequestEncoder {
             case "timeout_ms", "session_timeout_ms", "rebalance_timeout_ms" -> TIMEOUT_MS;
             case "max_bytes", "partition_max_bytes", "response_partition_limit" -> Integer.MAX_VALUE;
             case "current_leader_epoch", "last_fetched_epoch", "generation_id_or_member_epoch", "replica_id" -> -1;
-            case "broker_ids", "replicas", "num_partitions" -> 1;
+            case "broker_ids", "replicas" -> 1;
+            case "num_partitions" -> shape.path().contains("assignments") ? -1 : 1;
             case "iterations" -> 4096;
             default -> 0;
         };

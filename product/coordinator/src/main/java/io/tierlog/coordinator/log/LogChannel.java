@@ -87,7 +87,7 @@ public final class LogChannel {
                 log.deleteRecords(leadership, offset), _ -> runTask(onFinished), _ -> runTask(onFinished));
     }
 
-    private <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onSuccess) {
+    <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onSuccess) {
         loop.handleCompletion(future, value -> runTask(() -> onSuccess.accept(value)), this::reportFailure);
     }
 

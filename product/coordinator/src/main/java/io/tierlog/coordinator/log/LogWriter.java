@@ -1,6 +1,7 @@
 package io.tierlog.coordinator.log;
 
 import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -12,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * flight, so the log never holds a record without those before it. Owned by the shard.
  */
 public final class LogWriter {
+    /** An entry with more offsets and partitions takes too long to encode on the shard. */
+    private static final int MAX_INLINE_VALUE_COUNT = 4000;
+
     private final LogChannel channel;
+    private final Worker encoder;
     private final Clock clock;
     private final int maxFragmentBytes;
     private final Runnable commitListener;
@@ -23,8 +28,9 @@ public final class LogWriter {
     private long writtenBytes;
 
     /** Creates a writer; {@code commitListener} runs after each committed entry. */
-    public LogWriter(LogChannel channel, Clock clock, int maxFragmentBytes, Runnable commitListener) {
+    public LogWriter(LogChannel channel, Worker encoder, Clock clock, int maxFragmentBytes, Runnable commitListener) {
         this.channel = channel;
+        this.encoder = encoder;
         this.clock = clock;
         this.maxFragmentBytes = maxFragmentBytes;
         this.commitListener = commitListener;
@@ -71,17 +77,39 @@ public final class LogWriter {
         if (pendingRecords.isEmpty() || inFlightCallbacks != null) {
             return;
         }
-        List<ByteBuffer> batches = encodeEntry(pendingRecords);
+        List<GroupRecord> records = pendingRecords;
         List<Runnable> callbacks = pendingCallbacks;
         inFlightCallbacks = callbacks;
         pendingRecords = new ArrayList<>();
         pendingCallbacks = new ArrayList<>();
-        appendFragments(batches.iterator(), () -> {
+        Runnable onCommitted = () -> {
             inFlightCallbacks = null;
             callbacks.forEach(Runnable::run);
             commitListener.run();
             flushRecords();
-        });
+        };
+        if (records.stream().mapToInt(LogWriter::countValues).sum() <= MAX_INLINE_VALUE_COUNT) {
+            appendFragments(encodeEntry(records).iterator(), onCommitted);
+        } else {
+            channel.awaitResult(
+                    encoder.submit(() -> encodeEntry(records)),
+                    batches -> appendFragments(batches.iterator(), onCommitted));
+        }
+    }
+
+    private static int countValues(GroupRecord record) {
+        return switch (record) {
+            case GroupRecord.OffsetsCommitted commit -> commit.offsets().size();
+            case GroupRecord.OffsetsDeleted deletion -> deletion.partitionIds().size();
+            case GroupRecord.ConsumerGroupChanged group ->
+                group.partitionCounts().size();
+            case GroupRecord.ConsumerMemberChanged member ->
+                member.assignedPartitions().size()
+                        + member.revokingPartitions().size()
+                        + member.targetPartitions().size()
+                        + member.subscription().topicNames().size();
+            default -> 1;
+        };
     }
 
     private List<ByteBuffer> encodeEntry(List<GroupRecord> records) {

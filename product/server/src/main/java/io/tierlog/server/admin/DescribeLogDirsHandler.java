@@ -37,7 +37,7 @@ public final class DescribeLogDirsHandler implements ApiHandler<DescribeLogDirsR
         return metadata.refreshImage()
                 .thenCompose(image -> logService
                         .describeReplicas()
-                        .thenCombine(
+                        .thenCombineAsync(
                                 diskUsage.measureSpace(),
                                 (replicas, space) -> new DescribeLogDirsResponseData()
                                         .setResults(List.of(new DescribeLogDirsResponseData.DescribeLogDirsResult()
@@ -46,7 +46,8 @@ public final class DescribeLogDirsHandler implements ApiHandler<DescribeLogDirsR
                                                         .toString())
                                                 .setTotalBytes(space.totalBytes())
                                                 .setUsableBytes(space.usableBytes())
-                                                .setTopics(groupReplicas(image, replicas, filter))))));
+                                                .setTopics(groupReplicas(image, replicas, filter)))),
+                                context.loop()));
     }
 
     private static List<DescribeLogDirsTopic> groupReplicas(

@@ -61,6 +61,10 @@ final class PartitionAppend implements AppendCallback {
         return partitionId;
     }
 
+    int getRecordsBytes() {
+        return recordsBytes;
+    }
+
     boolean hasZstdRecords(ByteBuf frame) {
         return recordsBytes >= RecordBatches.HEADER_BYTES
                 && RecordBatches.getCodecId(frame, recordsIndex) == CompressionType.ZSTD.id;

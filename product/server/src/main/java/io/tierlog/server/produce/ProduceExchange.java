@@ -12,6 +12,7 @@ import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
 import io.tierlog.server.session.ClientQuotas;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,6 +30,14 @@ public final class ProduceExchange extends Exchange {
     private static final short ACKS_NONE = 0;
     private static final short ACKS_LEADER = 1;
 
+    /** A larger request is appended in slices, so that the writes of other clients queue behind at most one. */
+    private static final int MAX_SLICE_BATCH_COUNT = 1024;
+
+    private static final int MAX_SLICE_BYTES = 4 << 20;
+
+    /** The next slice starts after this time even if an append still waits for its replicas. */
+    private static final Duration MAX_SLICE_WAIT = Duration.ofMillis(100);
+
     private final ShardMetadata metadata;
     private final BatchAppender appender;
     private final ClientQuotas quotas;
@@ -40,6 +49,12 @@ public final class ProduceExchange extends Exchange {
     /** Valid until the appends have started. */
     private final ByteBuf frame;
 
+    /** While the request waits between two slices, completes when {@link #pendingCount} has fallen to {@link #unstartedCount}. */
+    private @Nullable CompletableFuture<Boolean> sliceCompletion;
+
+    private int unstartedCount;
+    private int sliceBatchCount;
+    private int sliceBytes;
     private boolean appendsStarted;
     private int commonShardIndex = ClientConnection.NO_SHARD;
     private int pendingCount;
@@ -110,6 +125,8 @@ public final class ProduceExchange extends Exchange {
         throttleTimeMs = Math.max(throttleTimeMs, appendThrottleTimeMs);
         if (--pendingCount == 0) {
             markComplete();
+        } else if (sliceCompletion != null && pendingCount == unstartedCount) {
+            sliceCompletion.complete(true);
         }
     }
 
@@ -141,7 +158,13 @@ public final class ProduceExchange extends Exchange {
 
     private void startAppends(int startPosition) {
         for (int position = startPosition; position < appends.size(); position++) {
+            if (sliceBatchCount >= MAX_SLICE_BATCH_COUNT || sliceBytes >= MAX_SLICE_BYTES) {
+                continueAfter(awaitSlice(position), position);
+                return;
+            }
             PartitionAppend append = appends.get(position);
+            sliceBatchCount++;
+            sliceBytes += append.getRecordsBytes();
             CompletableFuture<Void> validation = startAppend(append);
             int shardIndex = append.getPartitionId() == null
                     ? ClientConnection.NO_SHARD
@@ -155,6 +178,21 @@ public final class ProduceExchange extends Exchange {
         appendsStarted = true;
         getConnection().recordWriteTarget(commonShardIndex, header.acks() != ACKS_NONE);
         finishAppend(0);
+    }
+
+    private CompletableFuture<Boolean> awaitSlice(int nextPosition) {
+        sliceBatchCount = 0;
+        sliceBytes = 0;
+        // It includes the extra count of start().
+        unstartedCount = appends.size() - nextPosition + 1;
+        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        sliceCompletion = completion;
+        if (pendingCount == unstartedCount) {
+            completion.complete(true);
+        } else {
+            metadata.getEventLoop().schedule(MAX_SLICE_WAIT, () -> completion.complete(false));
+        }
+        return completion;
     }
 
     /** The later batches and requests of this connection wait for {@code step}, which keeps their order. */
