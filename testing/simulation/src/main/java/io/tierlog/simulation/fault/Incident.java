@@ -38,6 +38,7 @@ public enum Incident {
                 OLD_DISKS,
                 LATE_DISKS,
                 ISOLATED_REPLICAS,
+                RESTORE,
                 LOST_LINK);
     }
 }
