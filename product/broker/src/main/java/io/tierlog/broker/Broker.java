@@ -13,6 +13,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.TopicChange;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.replication.ShardReplication;
 import io.tierlog.replication.copies.RetainedCopies;
@@ -254,18 +255,19 @@ public final class Broker {
     }
 
     private void distributeImage(MetadataImage image, long brokerEpoch) {
+        List<TopicChange> changes = TopicChange.listChanges(latestImage, image);
         latestImage = image;
         health.updateImage(image);
         bucket.applyImage(image);
         if (registered) {
             logServices.forEach(
-                    service -> service.getEventLoop().execute(() -> service.applyImage(image, brokerEpoch)));
+                    service -> service.getEventLoop().execute(() -> service.applyImage(image, changes, brokerEpoch)));
             return;
         }
         registered = true;
         AtomicInteger remainingLoopCount = new AtomicInteger(logServices.size());
         logServices.forEach(service -> service.getEventLoop().execute(() -> {
-            service.applyImage(image, brokerEpoch);
+            service.applyImage(image, changes, brokerEpoch);
             if (remainingLoopCount.decrementAndGet() == 0) {
                 ready.complete(null);
             }

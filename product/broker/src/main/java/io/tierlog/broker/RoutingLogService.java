@@ -22,6 +22,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.tiering.OffsetLocation;
@@ -76,10 +77,10 @@ final class RoutingLogService implements LogService {
     }
 
     /** Makes {@code newImage} current, and lets the shard apply it if this is the shard's own loop. */
-    void applyImage(MetadataImage newImage, long brokerEpoch) {
+    void applyImage(MetadataImage newImage, List<TopicChange> changes, long brokerEpoch) {
         image = newImage;
         if (loop.equals(shard.getLoop())) {
-            shard.applyImage(newImage, brokerEpoch);
+            shard.applyImage(newImage, changes, brokerEpoch);
         }
         imageListeners.forEach(listener -> listener.accept(newImage));
     }

@@ -12,6 +12,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicChange;
 import io.tierlog.replication.ShardReplication;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.LocalLog;
@@ -147,9 +148,8 @@ final class Shard implements PartitionLookup {
         return result;
     }
 
-    /** Opens, updates and deletes the replicas whose metadata differs from the previous image. */
-    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
-    void applyImage(MetadataImage newImage, long brokerEpoch) {
+    /** Opens, updates and deletes the replicas of the topics that differ from the previous image by {@code changes}. */
+    void applyImage(MetadataImage newImage, List<TopicChange> changes, long brokerEpoch) {
         MetadataImage previousImage = image;
         image = newImage;
         replication.updateImage(newImage, brokerEpoch);
@@ -160,18 +160,16 @@ final class Shard implements PartitionLookup {
 
             scheduleTick();
         }
-        if (previousImage == null || previousImage.topics() != newImage.topics()) {
-            for (Topic topic : newImage.topics().values()) {
-                Topic previousTopic = previousImage == null ? null : previousImage.getTopic(topic.topicId());
-                if (topic != previousTopic) {
-                    applyTopic(previousTopic, topic, previousImage == null);
+        for (TopicChange change : changes) {
+            if (change.current() != null) {
+                applyTopic(change.previous(), change.current(), previousImage == null);
+            } else {
+                Topic deleted = Objects.requireNonNull(change.previous());
+                for (int partitionIndex = 0;
+                        partitionIndex < deleted.partitions().size();
+                        partitionIndex++) {
+                    deleteReplica(new PartitionId(deleted.topicId(), partitionIndex));
                 }
-            }
-            if (previousImage != null && previousImage.topicIdsByName() != newImage.topicIdsByName()) {
-                replicas.keySet().stream()
-                        .filter(id -> newImage.getTopic(id.topicId()) == null)
-                        .toList()
-                        .forEach(this::deleteReplica);
             }
         }
     }

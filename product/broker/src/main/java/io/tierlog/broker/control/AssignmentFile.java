@@ -10,6 +10,7 @@ import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.codec.MetadataCodec;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -124,13 +125,9 @@ final class AssignmentFile {
                 });
     }
 
-    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     private boolean hasOwnChange(MetadataImage previousImage, MetadataImage image) {
-        return previousImage.topics() != image.topics()
-                && image.topics().values().stream().anyMatch(topic -> {
-                    Topic previousTopic = previousImage.getTopic(topic.topicId());
-                    return topic != previousTopic && hasOwnChange(previousTopic, topic);
-                });
+        return TopicChange.listChanges(previousImage, image).stream()
+                .anyMatch(change -> change.current() != null && hasOwnChange(change.previous(), change.current()));
     }
 
     private boolean hasOwnChange(@Nullable Topic previousTopic, Topic topic) {

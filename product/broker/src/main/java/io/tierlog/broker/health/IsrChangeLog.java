@@ -3,6 +3,7 @@ package io.tierlog.broker.health;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +22,13 @@ final class IsrChangeLog {
 
     private IsrChangeLog() {}
 
-    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     static void logChanges(int brokerId, MetadataImage previousImage, MetadataImage image) {
-        if (previousImage.topics() == image.topics()) {
-            return;
-        }
+
         Map<String, List<String>> partitionsByChange = new TreeMap<>();
-        for (Topic topic : image.topics().values()) {
-            Topic previousTopic = previousImage.getTopic(topic.topicId());
-            if (previousTopic == null || previousTopic == topic) {
+        for (TopicChange change : TopicChange.listChanges(previousImage, image)) {
+            Topic previousTopic = change.previous();
+            Topic topic = change.current();
+            if (previousTopic == null || topic == null) {
                 continue;
             }
             for (int index : topic.listChangedIndexes(previousTopic.partitions())) {

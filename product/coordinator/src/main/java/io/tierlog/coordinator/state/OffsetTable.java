@@ -5,11 +5,11 @@ import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +59,10 @@ final class OffsetTable {
     }
 
     /** By the first partition of each block. */
-    private final NavigableMap<PartitionId, Block> blocks = new TreeMap<>();
+    private final Map<PartitionId, Block> blocks = new HashMap<>();
 
     /** Only the values that are not empty, which stock consumers never commit. */
-    private final NavigableMap<PartitionId, String> metadata = new TreeMap<>();
+    private final Map<PartitionId, String> metadata = new HashMap<>();
 
     private long sizeBytes;
 
@@ -84,7 +84,9 @@ final class OffsetTable {
     /** Returns all offsets, in the order of their partitions. */
     List<CommittedOffset> listOffsets() {
         List<CommittedOffset> offsets = new ArrayList<>();
-        blocks.forEach((blockId, block) -> collectOffsets(blockId, block, offsets));
+        blocks.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .forEach(entry -> collectOffsets(entry.getKey(), entry.getValue(), offsets));
         return offsets;
     }
 

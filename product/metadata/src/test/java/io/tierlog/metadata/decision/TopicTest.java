@@ -6,18 +6,22 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration.Status;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.AlterTopicSettings;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatePartitions;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.DeleteTopic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -141,6 +145,26 @@ class TopicTest {
         return source.image.getTopic(Topic.OFFSETS_TOPIC_NAME).partitions().stream()
                 .map(partition -> partition.state().replicas())
                 .toList();
+    }
+
+    @Test
+    void listsCreatedChangedAndDeletedTopics() {
+        List<Topic> topics = IntStream.range(0, 30)
+                .mapToObj(index -> cluster.createTopic("old-" + index, 1, 1))
+                .toList();
+        MetadataImage previousImage = cluster.image;
+        List<TopicChange> expected = new ArrayList<>();
+        for (int index = 0; index < topics.size(); index += 3) {
+            cluster.sendRequest(new DeleteTopic(topics.get(index).topicId()));
+            expected.add(new TopicChange(topics.get(index), null));
+            Topic grown = topics.get(index + 1);
+            cluster.sendRequest(new CreatePartitions(grown.topicId(), 2, List.of(), false));
+            expected.add(new TopicChange(grown, cluster.image.getTopic(grown.topicId())));
+            expected.add(new TopicChange(null, cluster.createTopic("new-" + index, 1, 1)));
+        }
+        assertThat(TopicChange.listChanges(previousImage, cluster.image)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(TopicChange.listChanges(previousImage, MetadataImage.EMPTY))
+                .hasSize(previousImage.topics().size());
     }
 
     @Test
