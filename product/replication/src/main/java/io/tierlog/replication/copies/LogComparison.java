@@ -38,7 +38,7 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
      */
     List<LocalSegment> listIrreplaceableSegments() {
         RemoteLog remoteLog = partition.remoteLog();
-        List<OffsetRange> gaps = new ArrayList<>(remoteLog.gaps());
+        List<OffsetRange> gaps = new ArrayList<>(remoteLog.listLostRanges());
         TailRecovery recovery = partition.state().recovery();
         if (recovery != null) {
             gaps.add(recovery.gap());
@@ -49,7 +49,7 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
             boolean isSkipped = gaps.stream()
                     .anyMatch(gap -> segment.getStartOffset() < gap.endOffset()
                             && (segment.getEndOffset() > gap.startOffset() || divergenceOffset != NO_DIVERGENCE));
-            if (segment.getEndOffset() > remoteLog.logStartOffset()
+            if (segment.getEndOffset() > remoteLog.getObsoleteEndOffset()
                     && (isSkipped || divergenceOffset < log.getHighWatermark())) {
                 segments.add(segment);
             }
