@@ -15,7 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One local replica as client requests see it: its metadata, its role, its records, and the requests that wait for a change
+ * One local replica as a source for client requests: its metadata, its role, its records, and the requests that wait for a change
  * of them. Owned by the shard's event loop.
  */
 public final class ServedPartition {
@@ -82,7 +82,7 @@ public final class ServedPartition {
 
     /**
      * Returns whether this replica reaches neither a controller nor its whole ISR. It cannot commit then, and may have been
-     * replaced without receiving the metadata that says so.
+     * replaced without receiving the new metadata.
      */
     public boolean isCutOff() {
         return cutOff;

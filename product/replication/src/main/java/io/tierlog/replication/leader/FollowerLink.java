@@ -20,7 +20,7 @@ interface FollowerLink {
     /** Sends a probe, whose answer confirms the leader epoch. */
     void requestProbe();
 
-    /** Ends the subscription within its epoch, and sends the follower a message that says so. */
+    /** Ends the subscription within its epoch, and notifies the follower. */
     void revokeSubscription();
 
     void endSubscription(boolean disconnected);

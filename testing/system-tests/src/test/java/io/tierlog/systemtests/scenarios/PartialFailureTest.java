@@ -11,7 +11,9 @@ import io.tierlog.cli.cluster.ClusterLayout;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.cli.node.JvmOptions;
 import io.tierlog.common.Endpoint;
+import io.tierlog.systemtests.clients.ClientProgram;
 import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.ServiceProcess;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.operations.Monitoring;
@@ -20,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,8 +37,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ElectionNotNeededException;
 import org.apache.kafka.common.errors.PreferredLeaderNotAvailableException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Failures of broker 1 that leave its process running. The simulator checks how soon the cluster reacts to them. */
 class PartialFailureTest {
@@ -118,9 +123,7 @@ class PartialFailureTest {
 
     @Test
     void movesClientsOffALeaderAndFollowerThatIsCutOff() throws Exception {
-        Endpoint controller = cluster.getLayout().getAddress(NodeName.nameController(1));
-        LossyRelay relay = cluster.addResource(new LossyRelay(controller));
-        restartBroker(settings -> settings.replace("@" + controller, "@" + relay.getAddress()) + "\nrack=remote\n");
+        LossyRelay relay = relayControllerConnection();
         Map<String, Object> settings = Map.of(
                 "bootstrap.servers", cluster.getLayout().getAddress(BROKER).toString(), "client.rack", "remote");
         try (var producer = clients.createProducer(
@@ -137,14 +140,7 @@ class PartialFailureTest {
                 assertThat(pollValue(reader.getValue())).isEqualTo("before");
             }
 
-            // Broker 1 keeps the old replication ports of the others, and they never connect to a fenced broker.
-            relay.setRefusing(true);
-            cluster.killNodes(OTHER_BROKERS);
-            for (int index = 0; index < OTHER_BROKERS.length; index++) {
-                String setting = "\nreplication.port=" + (cluster.getBasePort() + SPARE_PORT_OFFSET + index);
-                editSettings(OTHER_BROKERS[index], text -> text + setting);
-            }
-            cluster.startNodes(OTHER_BROKERS);
+            cutOffBroker(relay);
             waitForReadiness(503, "reaches neither");
 
             for (var reader : readers.entrySet()) {
@@ -153,6 +149,75 @@ class PartialFailureTest {
                 assertThat(pollValue(reader.getValue())).isEqualTo("after");
             }
         }
+    }
+
+    @Test
+    @Tag("external")
+    void movesTheGroupMembersOfEveryClientOffABrokerThatIsCutOff(@TempDir Path outputDirectory) throws Exception {
+        LossyRelay relay = relayControllerConnection();
+        produceKeyedValue(clients, "before");
+        List<Path> outputFiles = new ArrayList<>();
+        for (ClientProgram client : ClientProgram.values()) {
+            Path outputFile = outputDirectory.resolve(client.name());
+            ProcessBuilder member = client.createProcess(
+                            "group",
+                            Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+                            Map.of(
+                                    "topic",
+                                    LED.topic(),
+                                    "group",
+                                    client,
+                                    "protocol",
+                                    client.listGroupProtocols().getLast(),
+                                    "count",
+                                    Integer.MAX_VALUE))
+                    .redirectErrorStream(true)
+                    .redirectOutput(outputFile.toFile());
+            cluster.addResource(new ServiceProcess(member));
+            outputFiles.add(outputFile);
+        }
+        waitForOutput(outputFiles, "key before");
+
+        cutOffBroker(relay);
+
+        try (TestClients healthy =
+                new TestClients(cluster.getLayout().getAddress(OTHER_BROKERS[0]).toString())) {
+            produceKeyedValue(healthy, "after");
+        }
+        waitForOutput(outputFiles, "key after");
+    }
+
+    private static void produceKeyedValue(TestClients source, String value) throws Exception {
+        try (var producer = source.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(LED.topic(), LED.partition(), "key", value))
+                    .get();
+        }
+    }
+
+    private static void waitForOutput(Collection<Path> files, String text) throws Exception {
+        for (Path file : files) {
+            Conditions.waitUntil(
+                    file + " contains " + text, () -> Files.readString(file).contains(text));
+        }
+    }
+
+    /** Restarts broker 1 in its own rack, with a relay in place of the controller's address. */
+    private LossyRelay relayControllerConnection() throws Exception {
+        Endpoint controller = cluster.getLayout().getAddress(NodeName.nameController(1));
+        LossyRelay relay = cluster.addResource(new LossyRelay(controller));
+        restartBroker(settings -> settings.replace("@" + controller, "@" + relay.getAddress()) + "\nrack=remote\n");
+        return relay;
+    }
+
+    /** Broker 1 keeps the old replication ports of the others, and they never connect to a fenced broker. */
+    private void cutOffBroker(LossyRelay controllerRelay) throws Exception {
+        controllerRelay.setRefusing(true);
+        cluster.killNodes(OTHER_BROKERS);
+        for (int index = 0; index < OTHER_BROKERS.length; index++) {
+            String setting = "\nreplication.port=" + (cluster.getBasePort() + SPARE_PORT_OFFSET + index);
+            editSettings(OTHER_BROKERS[index], text -> text + setting);
+        }
+        cluster.startNodes(OTHER_BROKERS);
     }
 
     private void restartBroker(UnaryOperator<String> settingsChange) throws Exception {
@@ -190,9 +255,7 @@ class PartialFailureTest {
     }
 
     private void waitForLog(NodeName node, String text) throws Exception {
-        Path file = cluster.getDirectory().getNode(node).getLogFile();
-        Conditions.waitUntil(
-                node + " logs " + text, () -> Files.readString(file).contains(text));
+        waitForOutput(List.of(cluster.getDirectory().getNode(node).getLogFile()), text);
     }
 
     private static String pollValue(KafkaConsumer<String, String> consumer) {
