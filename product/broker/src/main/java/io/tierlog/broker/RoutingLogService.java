@@ -207,8 +207,7 @@ final class RoutingLogService implements LogService {
         CompletableFuture<List<ReplicaStatus>> result = CompletableFuture.completedFuture(List.of());
         for (Shard owner : shards) {
             result = result.thenCombine(
-                    owner.callOnShard(() -> CompletableFuture.completedFuture(
-                            owner.getReplicas().stream().map(Replica::getStatus).toList())),
+                    owner.callOnShard(owner::describeReplicas),
                     (first, second) ->
                             Stream.concat(first.stream(), second.stream()).toList());
         }

@@ -9,6 +9,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Slices;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
@@ -19,6 +20,7 @@ import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
 import io.tierlog.tiering.ShardTiering;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -114,6 +116,21 @@ final class Shard implements PartitionLookup {
 
     Collection<Replica> getReplicas() {
         return replicas.values();
+    }
+
+    CompletableFuture<List<ReplicaStatus>> describeReplicas() {
+        List<ReplicaStatus> statuses = new ArrayList<>();
+        CompletableFuture<List<ReplicaStatus>> result = new CompletableFuture<>();
+        Slices.visitElements(
+                loop,
+                List.copyOf(replicas.values()),
+                replica -> {
+                    if (!replica.getServedPartition().isDeleted()) {
+                        statuses.add(replica.getStatus());
+                    }
+                },
+                () -> result.complete(statuses));
+        return result;
     }
 
     /** Returns the local replica of a partition, and otherwise throws the error that a client should get. */

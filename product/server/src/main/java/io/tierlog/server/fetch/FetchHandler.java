@@ -5,6 +5,7 @@ import io.tierlog.broker.fetch.ReadClient;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Slices;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.AccessControl;
@@ -56,7 +57,9 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         FetchRequestData data = request.data();
         boolean usesTopicIds = usesTopicIds(context);
         return metadata.refreshImageUnless(
-                        image -> data.topics().stream().allMatch(topic -> hasPartitions(image, topic, usesTopicIds)))
+                        // With many topics, a refresh costs the shard less than the lookups.
+                        image -> data.topics().size() <= Slices.SLICE_LENGTH
+                                && data.topics().stream().allMatch(topic -> hasPartitions(image, topic, usesTopicIds)))
                 .thenCompose(image -> startFetch(context, data, image));
     }
 
@@ -70,38 +73,65 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 context.getVersion(),
                 request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
                 context.connection().isExternal());
-        applyChanges(session, request, image, context, builder);
+        CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
+        // A closed connection has closed its session, which must then get no further partition.
+        Slices.visitElements(
+                context.loop(),
+                request.topics(),
+                topic -> {
+                    if (!context.connection().isClosed()) {
+                        updatePartitions(session, topic, image, context, builder);
+                    }
+                },
+                () -> {
+                    if (context.connection().isClosed()) {
+                        response.complete(new FetchResponseData());
+                    } else {
+                        removePartitions(session, request, image, context);
+                        readRecords(context, request, image, session, builder, response);
+                    }
+                });
+        return response;
+    }
+
+    private void readRecords(
+            RequestContext context,
+            FetchRequestData request,
+            MetadataImage image,
+            FetchSession session,
+            FetchResponseBuilder builder,
+            CompletableFuture<FetchResponseData> response) {
         ClientQuotas.Account quota = findQuota(context, image);
         boolean withinLimit = trackedPartitionCount <= MAX_TRACKED_PARTITIONS;
-        CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
         session.getReader()
                 .fetchRecords(
                         createOptions(context, request, quota, withinLimit && !builder.hasRefusedPartition()),
-                        reads -> {
-                            long recordBytes = 0;
-                            for (ReadSession.PartitionRead read : reads) {
-                                recordBytes += read.records().readableBytes();
-                                builder.addRead(
-                                        session.getTopicName(read.partitionId().topicId()), read, metadata.getImage());
-                            }
-                            // A session has only readable partitions. After its end, the client repeats all of its
-                            // partitions.
-                            boolean keepSession = request.sessionEpoch() != FetchMetadata.FINAL_EPOCH
-                                    && withinLimit
-                                    && !builder.hasRefusedPartition()
-                                    && !session.isEmpty();
-                            if (!keepSession) {
-                                context.connection().replaceShardState(null);
-                            }
-                            int throttleTimeMs = quotas.chargeBytes(quota, recordBytes);
-                            if (throttleTimeMs > 0) {
-                                context.connection().throttleRequests(throttleTimeMs);
-                            }
-                            response.complete(builder.buildResponse(
-                                            keepSession ? session.getSessionId() : FetchMetadata.INVALID_SESSION_ID)
-                                    .setThrottleTimeMs(throttleTimeMs));
-                        });
-        return response;
+                        reads -> Slices.visitElements(
+                                context.loop(),
+                                reads,
+                                read -> builder.addRead(
+                                        session.getTopicName(read.partitionId().topicId()), read, metadata.getImage()),
+                                () -> {
+                                    // A session has only readable partitions. After its end, the client repeats all of
+                                    // its
+                                    // partitions.
+                                    boolean keepSession = request.sessionEpoch() != FetchMetadata.FINAL_EPOCH
+                                            && withinLimit
+                                            && !builder.hasRefusedPartition()
+                                            && !session.isEmpty();
+                                    if (!keepSession) {
+                                        context.connection().replaceShardState(null);
+                                    }
+                                    int throttleTimeMs = quotas.chargeBytes(quota, builder.getRecordBytes());
+                                    if (throttleTimeMs > 0) {
+                                        context.connection().throttleRequests(throttleTimeMs);
+                                    }
+                                    response.complete(builder.buildResponse(
+                                                    keepSession
+                                                            ? session.getSessionId()
+                                                            : FetchMetadata.INVALID_SESSION_ID)
+                                            .setThrottleTimeMs(throttleTimeMs));
+                                }));
     }
 
     private FetchSession openSession(RequestContext context, FetchRequestData request) {
@@ -134,31 +164,35 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         return session;
     }
 
-    private static void applyChanges(
+    private static void updatePartitions(
             FetchSession session,
-            FetchRequestData request,
+            FetchTopic requestTopic,
             MetadataImage image,
             RequestContext context,
             FetchResponseBuilder builder) {
         boolean usesTopicIds = usesTopicIds(context);
-        for (FetchTopic requestTopic : request.topics()) {
-            Topic topic = findTopic(image, requestTopic, usesTopicIds);
-            boolean denied = (topic != null || !usesTopicIds)
-                    && !context.getPermissions()
-                            .allowsTopic(topic == null ? requestTopic.topic() : topic.name(), AclOperation.READ);
-            for (FetchPartition partition : requestTopic.partitions()) {
-                if (denied) {
-                    builder.addRefusedPartition(requestTopic, partition.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
-                } else if (topic != null && ImageQueries.hasPartition(topic, partition.partition())) {
-                    session.updatePartition(topic, partition);
-                } else {
-                    builder.addRefusedPartition(
-                            requestTopic,
-                            partition.partition(),
-                            topic != null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID);
-                }
+
+        Topic topic = findTopic(image, requestTopic, usesTopicIds);
+        boolean denied = (topic != null || !usesTopicIds)
+                && !context.getPermissions()
+                        .allowsTopic(topic == null ? requestTopic.topic() : topic.name(), AclOperation.READ);
+        for (FetchPartition partition : requestTopic.partitions()) {
+            if (denied) {
+                builder.addRefusedPartition(requestTopic, partition.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
+            } else if (topic != null && ImageQueries.hasPartition(topic, partition.partition())) {
+                session.updatePartition(topic, partition);
+            } else {
+                builder.addRefusedPartition(
+                        requestTopic,
+                        partition.partition(),
+                        topic != null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID);
             }
         }
+    }
+
+    private static void removePartitions(
+            FetchSession session, FetchRequestData request, MetadataImage image, RequestContext context) {
+        boolean usesTopicIds = usesTopicIds(context);
         for (ForgottenTopic topic : request.forgottenTopicsData()) {
             UUID topicId = usesTopicIds
                     ? ImageQueries.convertFromKafkaId(topic.topicId())

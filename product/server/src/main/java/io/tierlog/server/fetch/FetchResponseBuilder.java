@@ -31,6 +31,7 @@ final class FetchResponseBuilder {
     private final FetchResponseData response = new FetchResponseData();
     private final Map<TopicKey, FetchableTopicResponse> topics = new HashMap<>();
     private boolean hasRefusedPartition;
+    private long recordBytes;
 
     FetchResponseBuilder(short version, boolean readCommitted, boolean external) {
         this.external = external;
@@ -48,6 +49,7 @@ final class FetchResponseBuilder {
 
     /** Adds a result and takes over its records. */
     void addRead(String topicName, ReadSession.PartitionRead read, MetadataImage image) {
+        recordBytes += read.records().readableBytes();
         TopicKey topic = version >= FIRST_TOPIC_ID_VERSION
                 ? new TopicKey(
                         "", ImageQueries.convertToKafkaId(read.partitionId().topicId()))
@@ -77,6 +79,10 @@ final class FetchResponseBuilder {
                                 .setRack(leader.rack()));
             }
         }
+    }
+
+    long getRecordBytes() {
+        return recordBytes;
     }
 
     boolean hasRefusedPartition() {

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.common.KeyedEntries;
+import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -21,6 +26,8 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.Struct;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,7 +95,7 @@ class LargeRequestTest {
     }
 
     @Test
-    void createsAndDescribesThousandsOfTopicsInOneRequest() throws IOException {
+    void createsDescribesWritesAndReadsThousandsOfTopicsInOneRequest() throws Exception {
         try (RawConnection connection = openConnection()) {
             CreateTopicsResponseData created = connection.call(createCreation("many", 3000, 100_000), 7);
             assertThat(created.topics()).hasSize(3000).allMatch(topic -> topic.errorCode() == 0);
@@ -104,6 +111,20 @@ class LargeRequestTest {
             assertThat(described.results())
                     .hasSize(3000)
                     .allMatch(result -> result.configs().size() > 10);
+        }
+        List<TopicPartition> partitions = IntStream.range(0, 3000)
+                .mapToObj(index -> new TopicPartition("many-" + index, 0))
+                .toList();
+        writeOneRecordEach(partitions);
+        try (var consumer = CLUSTER.getClients().createConsumer(Map.of("max.poll.records", 3000))) {
+            consumer.assign(partitions);
+            partitions.forEach(partition -> consumer.seek(partition, 0));
+            List<String> topics = new ArrayList<>();
+            Conditions.waitUntil("the consumer has every record", () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> topics.add(record.topic()));
+                return topics.size() >= partitions.size();
+            });
+            assertThat(topics).hasSameSizeAs(partitions).doesNotHaveDuplicates();
         }
     }
 
@@ -134,6 +155,22 @@ class LargeRequestTest {
             assertThat(CLUSTER.getClients().getAdmin().listTopics().names().get())
                     .contains("awaited-0")
                     .doesNotContain("expired-0");
+        }
+    }
+
+    private static void writeOneRecordEach(List<TopicPartition> partitions) throws IOException {
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(100_000);
+        partitions.forEach(partition -> request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(partition.topic())
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setRecords(RawTopic.createBatch("value"))))));
+        try (RawConnection connection = openConnection()) {
+            assertThat(connection.<ProduceResponseData>call(request, 12).responses().stream()
+                            .flatMap(topic -> topic.partitionResponses().stream()))
+                    .hasSameSizeAs(partitions)
+                    .allMatch(result -> result.errorCode() == 0 && result.baseOffset() == 0);
         }
     }
 
