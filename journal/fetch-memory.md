@@ -22,3 +22,6 @@ Fetches of the same offset get slices of one buffer. The options below were comp
 - A cold result is charged in full when a response takes it, because its buffer stays allocated even if only a prefix is sent.
 - The simulated consumer dropped the responses of closed connections without releasing them. That was harmless with garbage-collected
   buffers, and is a leak once a release returns a reservation; it now releases them where a socket would.
+
+**Cost.** Allocating, filling, copying and releasing a 2 KiB buffer took 168 to 230 ns of CPU time without the reservation and 216 to 350 ns
+with it (one thread, five alternating runs, on a shared machine at load 60). It is paid once per partition and response, not per record.
