@@ -1,5 +1,6 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataRecord;
@@ -30,13 +31,22 @@ final class DetachedSegments {
         PartitionId partitionId = request.partitionId();
         RemoteLog log =
                 entry.requireLeaderEpoch(partitionId, request.leaderEpoch()).remoteLog();
+        // Such a topic evicts only obsolete records, whose upload may have been skipped after the restored snapshot.
+        boolean evictsOnlyObsoleteRecords =
+                entry.requireTopic(partitionId.topicId()).getPolicy().keepsLocalCopy();
         while (log.endOffset() < request.localStartOffset()) {
             RemoteSegment next = findNextSegment(log);
-            commitSegment(
-                    partitionId,
-                    next != null && next.startOffset() == log.endOffset()
-                            ? next
-                            : createPlaceholder(log, next, request));
+            if (next != null && next.startOffset() == log.endOffset()) {
+                commitSegment(partitionId, next);
+            } else {
+                RemoteSegment placeholder = createPlaceholder(log, next, request);
+                if (evictsOnlyObsoleteRecords && !hasObjectAtEnd(log)) {
+                    entry.addRecord(new MetadataRecord.UploadsSkipped(
+                            partitionId, new LogPosition(placeholder.dataEpoch(), placeholder.endOffset())));
+                } else {
+                    commitSegment(partitionId, placeholder);
+                }
+            }
             log = getRemoteLog(partitionId);
         }
     }
@@ -98,6 +108,10 @@ final class DetachedSegments {
     private void commitSegment(PartitionId partitionId, RemoteSegment segment) {
         long commitTimeMs = uploads.computeCommitTimeMs(getRemoteLog(partitionId));
         entry.addRecord(new MetadataRecord.SegmentCommitted(partitionId, segment.withCommitTime(commitTimeMs)));
+    }
+
+    private static boolean hasObjectAtEnd(RemoteLog log) {
+        return log.detachedSegments().stream().anyMatch(segment -> segment.startOffset() == log.endOffset());
     }
 
     private static @Nullable RemoteSegment findNextSegment(RemoteLog log) {

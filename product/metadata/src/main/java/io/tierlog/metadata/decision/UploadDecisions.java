@@ -193,7 +193,7 @@ final class UploadDecisions {
         if (request.startOffset() != log.endOffset()
                 || endOffset <= log.endOffset()
                 || request.end().epoch() > request.leaderEpoch()
-                || endOffset > (request.evicted() ? log.computeOffsetCeiling() : log.getObsoleteEndOffset())) {
+                || endOffset > log.getObsoleteEndOffset()) {
             throw createError("%s does not fit remoteEndOffset=%d and obsoleteEndOffset=%d"
                     .formatted(request, log.endOffset(), log.getObsoleteEndOffset()));
         }

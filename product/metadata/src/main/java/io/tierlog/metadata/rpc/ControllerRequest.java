@@ -117,6 +117,7 @@ public sealed interface ControllerRequest<R> {
     /**
      * States that the leader's log starts at {@code localStartOffset}, above the remote end offset. The offsets between
      * them were committed and evicted before a restore, so their detached segments, or placeholders, join the chain.
+     * In a topic that keeps its local copy they were obsolete, so a range without an object becomes a gap.
      */
     record AttachSegments(PartitionId partitionId, int leaderEpoch, long localStartOffset)
             implements ControllerRequest<Done> {}
@@ -143,9 +144,9 @@ public sealed interface ControllerRequest<R> {
 
     /**
      * Moves the remote end offset from {@code startOffset} to the segment boundary {@code end} without uploads. The records
-     * must be deleted or superseded, unless the leader has {@code evicted} them before a restore.
+     * must be deleted or superseded.
      */
-    record SkipUploads(PartitionId partitionId, int leaderEpoch, long startOffset, LogPosition end, boolean evicted)
+    record SkipUploads(PartitionId partitionId, int leaderEpoch, long startOffset, LogPosition end)
             implements ControllerRequest<Done> {}
 
     /** Records that a committed checkpoint of the offsets topic starts at {@code offset}. */

@@ -3,12 +3,14 @@ package io.tierlog.metadata.decision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,22 @@ class RestoredChainTest {
                         tuple(0L, 10L, true), tuple(10L, 30L, false), tuple(30L, 40L, true), tuple(40L, 50L, false));
         assertThat(getRemoteLog().segments().get(1).toUpload()).isEqualTo(damaged.toUpload());
         assertThat(getRemoteLog().detachedSegments()).isEmpty();
+    }
+
+    @Test
+    void recordsSkippedUploadsOfTheOffsetsTopicAsGapsAroundItsObjects() {
+        PartitionId offsets = new PartitionId(
+                cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1, 3).topicId(), 0);
+        RemoteSegment uploaded = cluster.createSegment(offsets, 10, 20);
+        cluster.image = Restoration.createFirstImage(cluster.image, 1, Map.of(offsets, List.of(uploaded)));
+
+        cluster.sendRequest(new ControllerRequest.AttachSegments(
+                offsets, cluster.getState(offsets).leaderEpoch(), 30));
+
+        RemoteLog log = cluster.getRemoteLog(offsets);
+        assertThat(log.segments()).extracting(RemoteSegment::segmentId).containsExactly(uploaded.segmentId());
+        assertThat(log.gaps()).containsExactly(new OffsetRange(0, 10), new OffsetRange(20, 30));
+        assertThat(log.endOffset()).isEqualTo(30);
     }
 
     @Test

@@ -1,10 +1,8 @@
 package io.tierlog.tiering.upload;
 
-import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.context.TieringInputs;
 import java.time.Duration;
@@ -36,19 +34,9 @@ final class UploadSkipper {
         if (requestPending) {
             return;
         }
-        LocalLog log = replica.getLog();
-        long remoteEndOffset = replica.getRemoteLog().endOffset();
-        if (log.getStartOffset() > remoteEndOffset) {
-            // A restore has used a snapshot from before a skip, so the skipped segments exist nowhere.
-            EpochStart firstEpochMarker = log.getEpochs().getFirst();
-            if (replica.isEpochMarkerCommitted()) {
-                requestSkip(new LogPosition(firstEpochMarker.epoch(), log.getStartOffset()), true);
-            }
-        } else if (uploadsDelayed) {
-            LogPosition obsoleteEnd = findObsoleteEnd();
-            if (obsoleteEnd != null) {
-                requestSkip(obsoleteEnd, false);
-            }
+        LogPosition obsoleteEnd = uploadsDelayed ? findObsoleteEnd() : null;
+        if (obsoleteEnd != null) {
+            requestSkip(obsoleteEnd);
         }
     }
 
@@ -67,7 +55,7 @@ final class UploadSkipper {
         return end;
     }
 
-    private void requestSkip(LogPosition end, boolean evicted) {
+    private void requestSkip(LogPosition end) {
         requestPending = true;
         replica.getEventLoop()
                 .handleCompletion(
@@ -77,8 +65,7 @@ final class UploadSkipper {
                                         replica.getPartitionId(),
                                         leaderEpoch,
                                         replica.getRemoteLog().endOffset(),
-                                        end,
-                                        evicted)),
+                                        end)),
                         _ -> finishRequest(),
                         _ -> finishRequest());
     }
