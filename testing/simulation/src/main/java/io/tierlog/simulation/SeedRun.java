@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The execution of one seed: clients work while faults and at most one incident occur, then the faults end, and the
+ * The execution of one seed: clients work while faults and up to two incidents occur, then the faults end, and the
  * cluster must recover and serve the whole history. Some seeds end with one of the {@link FinalScenarios}.
  */
 public final class SeedRun {
@@ -102,7 +102,7 @@ public final class SeedRun {
         boolean commitsOffsets = random.nextInt(incident == Incident.FULL_DISKS ? 2 : 4) == 0;
         workload.startClients(random.nextInt(1, 4), settings, commitsOffsets);
         LOG.info("Created partitions={} with settings={}", workload.getAllPartitions(), settings);
-        if (incident == Incident.RESTORE) {
+        if (Incident.DISK_DISASTERS.contains(incident)) {
             // Nothing can report the loss of a topic that neither a snapshot nor a disk knows.
             simulation.runFor(Duration.ofMillis(500));
         }
@@ -116,7 +116,12 @@ public final class SeedRun {
             simulation.runFor(Duration.ofSeconds(2));
             workload.seekReplayConsumers();
         }
-        runIncident(faults);
+        Disasters disasters = new Disasters(cluster, checker, workload, faults);
+        Outages outages = new Outages(cluster, checker, workload, faults);
+        runIncident(incident, disasters, outages);
+        if (Incident.DISK_DISASTERS.contains(incident) && random.nextInt(4) == 0) {
+            runIncident(cluster.chooseElement(Incident.DISK_DISASTERS), disasters, outages);
+        }
         LOG.info("Ending the faults");
         faults.stopFaults();
         new Operator(cluster, checker).finishPartitionCreation(workload);
@@ -124,11 +129,9 @@ public final class SeedRun {
         faults.checkIntactDisks();
     }
 
-    private void runIncident(FaultInjector faults) {
-        LOG.info("Incident {}", incident);
-        Disasters disasters = new Disasters(cluster, checker, workload, faults);
-        Outages outages = new Outages(cluster, checker, workload, faults);
-        switch (incident) {
+    private static void runIncident(Incident kind, Disasters disasters, Outages outages) {
+        LOG.info("Incident {}", kind);
+        switch (kind) {
             case NONE -> {}
             case LOST_DISKS -> disasters.loseDisks();
             case UNMOUNTED_DISKS -> disasters.unmountDisks();

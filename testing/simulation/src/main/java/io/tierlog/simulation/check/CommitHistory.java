@@ -50,13 +50,13 @@ public final class CommitHistory {
         endOffset = highWatermark;
     }
 
-    /** Returns the highest log start offset that the metadata has had; a restore may lower the current one. */
+    /** Returns the end of the records that have been deleted or superseded, even if a restore has undone that. */
     public long getDeletedEndOffset() {
         return deletedEndOffset;
     }
 
-    public void observeLogStart(long logStartOffset) {
-        deletedEndOffset = Math.max(deletedEndOffset, logStartOffset);
+    public void observeDeletion(long obsoleteEndOffset) {
+        deletedEndOffset = Math.max(deletedEndOffset, obsoleteEndOffset);
     }
 
     /** Records offsets that {@code partition recover} has skipped. */

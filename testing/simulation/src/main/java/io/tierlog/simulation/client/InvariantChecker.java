@@ -153,7 +153,7 @@ public final class InvariantChecker {
             checkReplicas(observation, partition);
             Partition previous = observation.partition;
             if (partition != previous) {
-                observation.commits.observeLogStart(partition.remoteLog().logStartOffset());
+                observation.commits.observeDeletion(partition.remoteLog().getObsoleteEndOffset());
                 recordGaps(observation, partition.remoteLog());
                 if (partition.state().hasWritableLeader()) {
                     observation.restored = false;

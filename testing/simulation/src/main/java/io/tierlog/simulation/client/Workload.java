@@ -164,7 +164,12 @@ public final class Workload {
     public void readEverything() {
         SimulatedConsumer consumer = new SimulatedConsumer(cluster, checker, "audit", partitions);
         consumer.startConsuming();
-        simulation.runUntil(consumer::hasReadEverything);
+        // A consumer that draws small fetch sizes reads about 15 cold records per second.
+        int recordCount = partitions.stream()
+                .mapToInt(partitionId ->
+                        checker.getHistory(partitionId).getRecordIdsByOffset().size())
+                .sum();
+        simulation.runUntil(consumer::hasReadEverything, Simulation.DEFAULT_TIMEOUT.plusMillis(100L * recordCount));
         consumer.stopConsuming();
     }
 

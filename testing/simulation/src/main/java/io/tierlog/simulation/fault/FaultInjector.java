@@ -129,6 +129,9 @@ public final class FaultInjector {
                         () -> simulation.getNodes().forEach(SimulatedNode::losePower), cluster::startAllNodes);
             case GRACEFUL_STOP -> stopGracefully(broker);
             case PAUSE -> timer.applyTemporarily(node::pause, node::resume);
+            case BLOCKED_SHARD ->
+                timer.applyTemporarily(
+                        () -> node.setBlockedLoops("shard-0"::equals), () -> node.setBlockedLoops(_ -> false));
             case STALLED_DISK -> timer.applyTemporarily(node::stallWorkers, node::resumeWorkers);
             case SLOW_DISK -> increaseDiskLatency(node);
             case ERASED_DISK -> timer.applyTemporarily(() -> diskFaults.eraseDisk(broker), broker::startBroker);

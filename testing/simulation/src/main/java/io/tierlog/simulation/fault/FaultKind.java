@@ -8,6 +8,7 @@ public enum FaultKind {
     POWER_LOSS_EVERYWHERE,
     GRACEFUL_STOP,
     PAUSE,
+    BLOCKED_SHARD,
     STALLED_DISK,
     SLOW_DISK,
     ERASED_DISK,

@@ -2,7 +2,7 @@ package io.tierlog.simulation.fault;
 
 import java.util.List;
 
-/** A long or severe failure with its own recovery, during which the {@link FaultKind}s go on. A seed has at most one. */
+/** A long or severe failure with its own recovery, during which the {@link FaultKind}s go on. */
 public enum Incident {
     NONE,
     /** Several disks are erased at once. */
@@ -21,6 +21,10 @@ public enum Incident {
     FULL_DISKS,
     /** One link, or every link to one replication port, stays down, and each partition must accept writes meanwhile. */
     LOST_LINK;
+
+    /** The incidents of which a second one may follow the first, in the same seed. */
+    public static final List<Incident> DISK_DISASTERS =
+            List.of(LOST_DISKS, UNMOUNTED_DISKS, OLD_DISKS, LATE_DISKS, RESTORE);
 
     /** Returns the incidents that a seed draws without {@code --incident}. */
     public static List<Incident> getDefaultIncidents() {
