@@ -108,12 +108,16 @@ final class Replica implements PartitionReplication.Listener {
         return cutOff;
     }
 
-    void deleteReplica() {
+    /** Ends all use of the replica; {@link #discardLog} follows. */
+    void closeReplica() {
         served.markDeleted();
         replication.close();
         served.notifyMetadataListeners();
         served.notifyWatchers();
         tiering.close();
+    }
+
+    void discardLog() {
         replication.discardLog();
     }
 

@@ -177,16 +177,24 @@ final class Shard implements PartitionLookup {
 
             scheduleTick();
         }
+        List<Replica> closedReplicas = new ArrayList<>();
         for (TopicChange change : changes) {
             if (change.current() != null) {
                 applyTopic(change.previous(), change.current(), previousImage == null);
             } else {
-                Topic deleted = Objects.requireNonNull(change.previous());
-                for (int partitionIndex = 0;
-                        partitionIndex < deleted.partitions().size();
-                        partitionIndex++) {
-                    deleteReplica(new PartitionId(deleted.topicId(), partitionIndex));
-                }
+                closeReplicas(Objects.requireNonNull(change.previous()), closedReplicas);
+            }
+        }
+        // The id of a deleted topic is never used again, so its logs can be discarded later.
+        Slices.visitElements(loop, closedReplicas, Replica::discardLog, () -> {});
+    }
+
+    private void closeReplicas(Topic deletedTopic, List<Replica> closedReplicas) {
+        for (int partitionIndex = 0; partitionIndex < deletedTopic.partitions().size(); partitionIndex++) {
+            Replica replica = replicas.remove(new PartitionId(deletedTopic.topicId(), partitionIndex));
+            if (replica != null) {
+                replica.closeReplica();
+                closedReplicas.add(replica);
             }
         }
     }
@@ -258,7 +266,8 @@ final class Shard implements PartitionLookup {
     private void deleteReplica(PartitionId partitionId) {
         Replica replica = replicas.remove(partitionId);
         if (replica != null) {
-            replica.deleteReplica();
+            replica.closeReplica();
+            replica.discardLog();
         }
     }
 

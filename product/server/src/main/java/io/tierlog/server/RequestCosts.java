@@ -1,11 +1,15 @@
 package io.tierlog.server;
 
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import io.tierlog.server.cluster.MetadataHandler;
 import io.tierlog.server.security.AccessRules;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which requests are cheap enough for the event loop of their connection, and limits the others. */
 final class RequestCosts {
@@ -14,6 +18,7 @@ final class RequestCosts {
     /** For types with a keyed array in the request or in its error response; see {@link LargeRequestReader}. */
     static final int MAX_INLINE_KEYED_ENTRY_COUNT = 128;
 
+    private static final int MAX_INLINE_DESCRIBED_PARTITION_COUNT = 10_000;
     private static final int MAX_INLINE_FRAME_BYTES = 256 << 10;
 
     /** For requests whose entries a shard must process in one task: every partition, each with its own topic. */
@@ -66,11 +71,22 @@ final class RequestCosts {
                     DESCRIBE_TOPIC_PARTITIONS,
                     ELECT_LEADERS,
                     LIST_PARTITION_REASSIGNMENTS -> true;
-            case METADATA ->
-                ((MetadataRequest) request).isAllTopics() && image.topics().size() > MAX_INLINE_ENTRY_COUNT;
+            case METADATA -> describesManyPartitions((MetadataRequest) request, image);
             case OFFSET_FETCH ->
                 ((OffsetFetchRequest) request).groups().stream().anyMatch(group -> group.topics() == null);
             default -> false;
         };
+    }
+
+    private static boolean describesManyPartitions(MetadataRequest request, MetadataImage image) {
+        if (request.isAllTopics() && image.topics().size() > MAX_INLINE_ENTRY_COUNT) {
+            return true;
+        }
+        Stream<@Nullable Topic> topics = request.isAllTopics()
+                ? image.topics().values().stream()
+                : request.data().topics().stream().map(topic -> MetadataHandler.findTopic(image, topic));
+        return topics.mapToInt(topic -> topic == null ? 0 : topic.partitions().size())
+                        .sum()
+                > MAX_INLINE_DESCRIBED_PARTITION_COUNT;
     }
 }

@@ -32,7 +32,7 @@ public final class ProduceCommand extends ClientCommand {
     @Option(
             names = "--key-separator",
             paramLabel = "TEXT",
-            description = "Each line is the key, TEXT and the value; empty lines are skipped. Default: no key.")
+            description = "Each line is the key, TEXT and the value; blank lines are skipped. Default: no key.")
     @Nullable
     String keySeparator;
 
@@ -67,11 +67,12 @@ public final class ProduceCommand extends ClientCommand {
         byte[] key = null;
         String value = line;
         if (keySeparator != null) {
-            if (line.isEmpty()) {
-                return;
-            }
+
             String rawSeparator = LineReader.convertToRaw(keySeparator, StandardCharsets.UTF_8);
             int separatorIndex = line.indexOf(rawSeparator);
+            if (separatorIndex < 0 && line.isBlank()) {
+                return;
+            }
             if (separatorIndex < 0) {
                 firstFailure.compareAndSet(
                         null, "Line %d lacks the key separator '%s'".formatted(lineNumber, keySeparator));

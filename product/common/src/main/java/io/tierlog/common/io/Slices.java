@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** Visits a long list in several tasks of an event loop, so that the loop serves its sockets between them. */
 public final class Slices {
-    public static final int SLICE_LENGTH = 1024;
+    public static final int SLICE_LENGTH = 256;
 
     private Slices() {}
 

@@ -136,7 +136,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
         return TopicNames.isValidName(name) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.INVALID_TOPIC_EXCEPTION;
     }
 
-    private static @Nullable Topic findTopic(MetadataImage image, MetadataRequestTopic topic) {
+    public static @Nullable Topic findTopic(MetadataImage image, MetadataRequestTopic topic) {
         return isNamedById(topic)
                 ? image.getTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
                 : image.getTopic(topic.name());

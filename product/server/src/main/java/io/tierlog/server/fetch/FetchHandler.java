@@ -35,6 +35,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
     private static final short FIRST_FOLLOWER_READ_VERSION = 11;
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
+    private static final int MAX_CHECKED_TOPIC_COUNT = 4096;
     private static final int MAX_WAIT_MS = 300_000;
 
     /** Beyond this many partitions in the shard's sessions and waiting fetches, a fetch gets no session and does not wait. */
@@ -58,7 +59,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         boolean usesTopicIds = usesTopicIds(context);
         return metadata.refreshImageUnless(
                         // With many topics, a refresh costs the shard less than the lookups.
-                        image -> data.topics().size() <= Slices.SLICE_LENGTH
+                        image -> data.topics().size() <= MAX_CHECKED_TOPIC_COUNT
                                 && data.topics().stream().allMatch(topic -> hasPartitions(image, topic, usesTopicIds)))
                 .thenCompose(image -> startFetch(context, data, image));
     }
