@@ -12,15 +12,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many consumers that wait for the same records, on brokers with 1 GiB. Broker 1 leads every partition. */
 class ConsumerFanOutTest {
@@ -145,6 +150,56 @@ class ConsumerFanOutTest {
             }
         } finally {
             consumers.forEach(consumer -> consumer.close(CloseOptions.timeout(Duration.ZERO)));
+        }
+    }
+
+    @ParameterizedTest(name = "evicted={0}")
+    @ValueSource(booleans = {false, true})
+    void deliversOne16MbRecordOutsideTheTailCacheTo100Consumers(boolean evicted) throws Exception {
+        RawTopic topic = RawTopic.create(
+                clients,
+                1,
+                Map.of("max.message.bytes", "16777216", "local.retention.ms", evicted ? "1000" : "3600000"));
+        MemoryRecords batch = RawTopic.createBatch(createValue(0, 16_000_000));
+        try (RawConnection producer = new RawConnection(leader)) {
+            // The later batches exceed the tail cache.
+            for (int count = 0; count < (evicted ? 1 : 7); count++) {
+                topic.produceBatch(producer, 0, batch);
+            }
+        }
+        if (evicted) {
+            clients.flushAndEvict(topic.name());
+        }
+        // Only a few responses are read at a time, which bounds this JVM's heap and makes the others wait in the
+        // broker.
+        Semaphore readers = new Semaphore(4);
+        Callable<Long> consumer = () -> {
+            try (RawConnection connection = new RawConnection(leader)) {
+                while (true) {
+                    connection.sendRequest(topic.createFetch(0, 0).setMaxWaitMs(500), FETCH_VERSION);
+                    Conditions.waitUntil("the response begins", () -> connection.getAvailableBytes() > 0);
+                    readers.acquire();
+                    try {
+                        var partition = RawTopic.listPartitions(connection.receiveResponse())
+                                .getFirst();
+                        assertThat(partition.errorCode()).isZero();
+                        var received = ((MemoryRecords) partition.records()).firstBatch();
+                        if (received != null) {
+                            received.ensureValid();
+                            return received.checksum();
+                        }
+                    } finally {
+                        readers.release();
+                    }
+                }
+            }
+        };
+
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Long> checksum : threads.invokeAll(
+                    Collections.nCopies(100, consumer), Conditions.TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+                assertThat(checksum.get()).isEqualTo(batch.firstBatch().checksum());
+            }
         }
     }
 
