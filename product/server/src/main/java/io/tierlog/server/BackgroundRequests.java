@@ -39,7 +39,10 @@ final class BackgroundRequests {
     private static final Duration MAX_CHARGE_DURATION = Duration.ofSeconds(2);
 
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
-    private static final int MIN_TRACKED_RESPONSE_BYTES = 1 << 20;
+
+    /** Above the largest Metadata response of usual topic names, which many slow clients may read at once. */
+    private static final int MIN_TRACKED_RESPONSE_BYTES = 4 << 20;
+
     private static final Duration RESPONSE_POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The response to a request with {@code header}; the receiver releases {@code body}. */
