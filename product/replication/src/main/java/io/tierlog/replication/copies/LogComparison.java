@@ -38,7 +38,10 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
      */
     List<LocalSegment> listIrreplaceableSegments() {
         RemoteLog remoteLog = partition.remoteLog();
-        List<OffsetRange> gaps = new ArrayList<>(remoteLog.listLostRanges());
+        // Later records supersede only what their writer had read, which excludes a log from before a recovery.
+        boolean precedesRecovery = log.getLastEpoch() < partition.state().resetEpoch();
+        long startOffset = precedesRecovery ? remoteLog.logStartOffset() : remoteLog.getObsoleteEndOffset();
+        List<OffsetRange> gaps = new ArrayList<>(precedesRecovery ? remoteLog.gaps() : remoteLog.listLostRanges());
         TailRecovery recovery = partition.state().recovery();
         if (recovery != null) {
             gaps.add(recovery.gap());
@@ -49,8 +52,7 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
             boolean isSkipped = gaps.stream()
                     .anyMatch(gap -> segment.getStartOffset() < gap.endOffset()
                             && (segment.getEndOffset() > gap.startOffset() || divergenceOffset != NO_DIVERGENCE));
-            if (segment.getEndOffset() > remoteLog.getObsoleteEndOffset()
-                    && (isSkipped || divergenceOffset < log.getHighWatermark())) {
+            if (segment.getEndOffset() > startOffset && (isSkipped || divergenceOffset < log.getHighWatermark())) {
                 segments.add(segment);
             }
         }
