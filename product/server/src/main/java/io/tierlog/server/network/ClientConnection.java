@@ -376,6 +376,19 @@ public final class ClientConnection {
         }
     }
 
+    /** A slow link needs a read for every few packets, which would take the shard's time from live requests. */
+    private void moveToConnectionLoop() {
+        ListenerShard connectionLoop = shard.findConnectionLoop();
+        if (connectionLoop != null
+                && migrationTarget == null
+                && shardState == null
+                && exchanges.isEmpty()
+                && frames.isProduceFrame()) {
+            migrationTarget = connectionLoop;
+            scheduleFlush();
+        }
+    }
+
     private void migrateTo(ListenerShard target) {
         migrationTarget = null;
         setReading(false);
@@ -436,8 +449,13 @@ public final class ClientConnection {
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             progress.recordProgress();
-            if (state == State.OPEN && !session.isAuthenticated()) {
+            if (state != State.OPEN) {
+                return;
+            }
+            if (!session.isAuthenticated()) {
                 shard.getPendingLogins().recordProgress(channel);
+            } else if (admission.isLongUpload()) {
+                moveToConnectionLoop();
             }
         }
 

@@ -28,6 +28,8 @@ final class FrameAdmission {
 
     private static final long GRACE_NANOS = 20_000_000;
 
+    private static final long LONG_UPLOAD_NANOS = 250_000_000;
+
     private final FrameBudget budget;
     private final Clock clock;
     private final Supplier<EventLoop> currentLoop;
@@ -109,6 +111,13 @@ final class FrameAdmission {
         if (cancelled != null) {
             budget.release(cancelled);
         }
+    }
+
+    /** Returns whether the incomplete frame has been arriving for long, on a connection that has not proved to be fast. */
+    boolean isLongUpload() {
+        return reservation != null
+                && lastSpeed != Speed.FAST
+                && clock.getMonotonicNanos() - startNanos > LONG_UPLOAD_NANOS;
     }
 
     int getReservedBytes() {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The client connections of one shard or connection loop, and the memory that they share. Owned by that event loop. */
 final class ListenerShard {
@@ -145,6 +146,12 @@ final class ListenerShard {
     /** Returns the index of the sibling that serves the infrequent writers of {@code shardIndex}. */
     int getConnectionLoopIndex(int shardIndex) {
         return shards.size() > shardCount ? shardCount + shardIndex : shardIndex;
+    }
+
+    /** Returns the connection loop of this shard, or null if there is none or if this is one. */
+    @Nullable
+    ListenerShard findConnectionLoop() {
+        return index < shardCount && shards.size() > shardCount ? shards.get(shardCount + index) : null;
     }
 
     Clock getClock() {

@@ -289,6 +289,29 @@ class KafkaListenerTest {
     }
 
     @Test
+    void movesASlowUploadToTheConnectionLoopInsideItsFrame() throws Exception {
+        server.close();
+        server = new ScriptedServer(createConfig(Duration.ofMinutes(10)), ListenerSecurity.DISABLED, true);
+        Socket socket = connect();
+        byte[] payload = new byte[1 << 20];
+        new Random(3).nextBytes(payload);
+        byte[] frame = encodeFrame(PRODUCE, 1, payload);
+
+        int position = 0;
+        while (server.getMetric("client_connections_migrated_total") == 0) {
+            socket.getOutputStream().write(frame, position, 1000);
+            position += 1000;
+            Thread.sleep(10);
+        }
+        socket.getOutputStream().write(frame, position, frame.length - position);
+
+        Request request = server.takeRequest();
+        assertThat(request.shardIndex).isEqualTo(2);
+        assertThat(request.payload).isEqualTo(payload);
+        request.respond(SMALL);
+    }
+
+    @Test
     void startsTheRemainingUnacknowledgedRequestsOfADisconnectedProducer() throws Exception {
         Socket socket = connect();
         sendBytes(socket, encodeFrame(PRODUCE, 0, SMALL));
