@@ -36,6 +36,11 @@ with a gap. The same list takes the complete objects of aborted uploads, which 0
 An object with an intact footer is adopted at once, even with damaged records, so that putting the original back repairs it. A placeholder cannot be
 repaired that way, because the entry's size and checksum are unknown.
 
+A hole can also be an upload that was skipped because its records were obsolete. At first the leader sent a skip beside the attachment, and whichever
+arrived first won: one left a placeholder for an object that never existed, the other hid intact segments in a gap. Now only the attachment decides. A
+hole without a key becomes a gap in the offsets topic, and in another topic if a broker's `assignments` file shows that its records were deleted. If that
+file was not written in time, the hole counts as a lost object, which is reported and which DeleteRecords clears.
+
 ## The size of a gap
 
 The controller could derive a reservation from the reported high watermarks, but a leader that is cut off at that moment would still believe in the

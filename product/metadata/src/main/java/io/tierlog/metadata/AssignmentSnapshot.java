@@ -12,8 +12,17 @@ import java.util.UUID;
  */
 public record AssignmentSnapshot(
         UUID clusterId, int generation, long index, List<BrokerRegistration> brokers, List<TopicAssignment> topics) {
-    /** One topic with its partitions in index order. */
-    public record TopicAssignment(UUID topicId, String name, TopicConfig config, List<PartitionState> partitions) {}
+    /**
+     * One topic with its partitions in index order.
+     *
+     * @param deletedEndOffsets for each partition, the end of the deleted records that its chain has passed, uploaded or not
+     */
+    public record TopicAssignment(
+            UUID topicId,
+            String name,
+            TopicConfig config,
+            List<PartitionState> partitions,
+            List<Long> deletedEndOffsets) {}
 
     public static AssignmentSnapshot fromImage(MetadataImage image) {
         return new AssignmentSnapshot(
@@ -28,6 +37,10 @@ public record AssignmentSnapshot(
                                 topic.config(),
                                 topic.partitions().stream()
                                         .map(Partition::state)
+                                        .toList(),
+                                topic.partitions().stream()
+                                        .map(Partition::remoteLog)
+                                        .map(log -> Math.min(log.getObsoleteEndOffset(), log.endOffset()))
                                         .toList()))
                         .toList());
     }

@@ -18,7 +18,8 @@ import java.util.List;
  * @param detachedSegments uncommitted objects at or above {@code endOffset}, by start offset, that a restore or a
  *     recovery found; they are committed only if no replica can upload their offsets again
  * @param supersededOffset where the latest committed checkpoint of the offsets topic starts, or 0. Replicas need no earlier
- *     record, but the bucket keeps them until the checkpoint is uploaded
+ *     record, but the bucket keeps them until the checkpoint is uploaded. In another topic, the end of the records that
+ *     were deleted after the snapshot that a restore used
  * @param reservedEndOffset the exclusive limit of the offsets that leaders may assign, or {@link #NO_RESERVATION}
  */
 public record RemoteLog(

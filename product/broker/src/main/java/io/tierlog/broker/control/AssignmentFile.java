@@ -9,6 +9,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.codec.MetadataCodec;
@@ -26,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores an {@link AssignmentSnapshot} whenever an assignment or a topic of this broker changes. Writes are asynchronous,
- * and changes during a write share the next one. Owned by the metadata client's loop.
+ * Stores an {@link AssignmentSnapshot} whenever an assignment or a topic of this broker changes, or one of its chains
+ * passes deleted records. Writes are asynchronous, and changes during a write share the next one. Owned by the metadata client's loop.
  */
 final class AssignmentFile {
     private static final Logger LOG = LoggerFactory.getLogger(AssignmentFile.class);
@@ -144,7 +145,19 @@ final class AssignmentFile {
                     && (replicas.contains(brokerId) || previousReplicas.contains(brokerId))) {
                 return true;
             }
+            if (replicas.contains(brokerId)
+                    && index < previousPartitions.size()
+                    && passesDeletedRecords(
+                            previousPartitions.get(index).remoteLog(),
+                            topic.partitions().get(index).remoteLog())) {
+                return true;
+            }
         }
         return false;
+    }
+
+    /** Their upload may have been skipped, which after a restore would look like a lost object. */
+    private static boolean passesDeletedRecords(RemoteLog previousLog, RemoteLog log) {
+        return log.endOffset() > previousLog.endOffset() && log.logStartOffset() > previousLog.endOffset();
     }
 }

@@ -7,9 +7,11 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,9 @@ final class AssignmentAdoption {
         }
         Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
         snapshot.topics().forEach(topic -> adoptTopic(topic, changedStates));
+        snapshot.topics().stream()
+                .filter(topic -> !TopicPolicy.selectPolicy(topic.name()).internal())
+                .forEach(this::adoptDeletions);
         List<ReplicaDirectory> directories = RestoreState.listDirectories(snapshot.brokers());
         entry.addRecord(new MetadataRecord.AssignmentsAdopted(
                 snapshot.generation(),
@@ -86,6 +91,20 @@ final class AssignmentAdoption {
         }
         if (!addedStates.isEmpty()) {
             entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, addedStates));
+        }
+    }
+
+    /** Marks deleted records above the restored chain as obsolete, so that a skipped upload is not taken for a lost object. */
+    private void adoptDeletions(TopicAssignment assignment) {
+        for (int index = 0; index < assignment.deletedEndOffsets().size(); index++) {
+            PartitionId partitionId = new PartitionId(assignment.topicId(), index);
+            Partition partition = entry.requirePartition(partitionId);
+            RemoteLog log = partition.remoteLog();
+            long offset = assignment.deletedEndOffsets().get(index);
+            if (partition.state().restoreReportCount() > 0
+                    && offset > Math.max(log.endOffset(), log.getObsoleteEndOffset())) {
+                entry.addRecord(new MetadataRecord.RecordsSuperseded(partitionId, offset));
+            }
         }
     }
 

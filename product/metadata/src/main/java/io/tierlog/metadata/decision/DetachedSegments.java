@@ -40,7 +40,8 @@ final class DetachedSegments {
                 commitSegment(partitionId, next);
             } else {
                 RemoteSegment placeholder = createPlaceholder(log, next, request);
-                if (evictsOnlyObsoleteRecords && !hasObjectAtEnd(log)) {
+                if ((evictsOnlyObsoleteRecords || placeholder.endOffset() <= log.getObsoleteEndOffset())
+                        && !hasObjectAtEnd(log)) {
                     entry.addRecord(new MetadataRecord.UploadsSkipped(
                             partitionId, new LogPosition(placeholder.dataEpoch(), placeholder.endOffset())));
                 } else {

@@ -3,8 +3,11 @@ package io.tierlog.metadata.decision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.AssignmentSnapshot;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
@@ -56,6 +59,29 @@ class RestoredChainTest {
         assertThat(log.segments()).extracting(RemoteSegment::segmentId).containsExactly(uploaded.segmentId());
         assertThat(log.gaps()).containsExactly(new OffsetRange(0, 10), new OffsetRange(20, 30));
         assertThat(log.endOffset()).isEqualTo(30);
+    }
+
+    @Test
+    void distinguishesSkippedUploadsOfDeletedRecordsFromLostObjects() {
+        MetadataImage snapshot = cluster.image;
+        advanceLogStart(15);
+        cluster.sendRequest(new ControllerRequest.SkipUploads(
+                partition, cluster.getState(partition).leaderEpoch(), 0, new LogPosition(0, 10)));
+        RemoteSegment uploaded = cluster.uploadSegment(partition, 20);
+        cluster.uploadSegment(partition, 30);
+        AssignmentSnapshot stored = AssignmentSnapshot.fromImage(cluster.image);
+        cluster.image = snapshot;
+        restoreCluster(uploaded);
+        cluster.runOperation(entry -> entry.adoptAssignments(stored));
+
+        cluster.sendRequest(new ControllerRequest.AttachSegments(
+                partition, cluster.getState(partition).leaderEpoch(), 30));
+
+        assertThat(getRemoteLog().gaps()).containsExactly(new OffsetRange(0, 10));
+        assertThat(getRemoteLog().listLostRanges()).isEmpty();
+        assertThat(getRemoteLog().segments())
+                .extracting(RemoteSegment::startOffset, RemoteSegment::hasFooter)
+                .containsExactly(tuple(10L, true), tuple(20L, false));
     }
 
     @Test

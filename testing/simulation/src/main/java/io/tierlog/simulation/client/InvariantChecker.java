@@ -245,9 +245,7 @@ public final class InvariantChecker {
                 observation.commits.observeLog(log, cluster.getSimulation().getNowNanos());
                 if (partition.state().replicas().contains(brokerId)
                         && log.getStartOffset() > partition.remoteLog().endOffset()
-                        && log.getStartOffset()
-                                > observation.commits.skipObsoleteOffsets(
-                                        partition.remoteLog().endOffset())
+                        && log.getStartOffset() > findEvictableEndOffset(observation.commits, partition.remoteLog())
                         && partition.remoteLog().detachedSegments().stream().allMatch(RemoteSegment::hasFooter)) {
                     observation.history.checkCondition(
                             false,
@@ -343,5 +341,16 @@ public final class InvariantChecker {
                 "One remote chain: the segments end at %d, but remoteEndOffset=%d",
                 expectedOffset,
                 remoteLog.endOffset());
+    }
+
+    /** Returns the first offset from the remote end offset on that is neither obsolete nor in a detached segment. */
+    private static long findEvictableEndOffset(CommitHistory commits, RemoteLog remoteLog) {
+        long offset = commits.skipObsoleteOffsets(remoteLog.endOffset());
+        for (RemoteSegment segment : remoteLog.detachedSegments()) {
+            if (segment.startOffset() <= offset && offset < segment.endOffset()) {
+                offset = commits.skipObsoleteOffsets(segment.endOffset());
+            }
+        }
+        return offset;
     }
 }
