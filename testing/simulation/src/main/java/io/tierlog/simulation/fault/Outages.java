@@ -100,15 +100,7 @@ public final class Outages {
         faults.getDiskFaults().stopDestruction();
         faults.stopFaults();
         cluster.waitUntilHealthy();
-        new Operator(cluster, checker)
-                .repeatUntil(
-                        "min.insync.replicas=2",
-                        () -> Objects.requireNonNull(cluster.getImage().getTopic(workload.getTopicId()))
-                                        .config()
-                                        .minIsrSize()
-                                == 2,
-                        () -> new AdminChanges(cluster, checker, workload)
-                                .changeSettings(Map.of("min.insync.replicas", "2")));
+        lowerMinIsrSize();
         // The flush of a full stop refuses writes for a minute.
         List.copyOf(workload.getPartitions()).forEach(partitionId -> workload.produceBatches(partitionId, 1));
         SimulatedBroker broker = cluster.chooseElement(cluster.getBrokers());
@@ -119,7 +111,10 @@ public final class Outages {
                 .map(partitionId -> new SimulatedProducer(cluster, checker.getHistory(partitionId), true))
                 .toList();
         producers.forEach(SimulatedProducer::sendBatch);
-        simulation.runFor(ADAPTATION_TIME);
+        simulation.runFor(ADAPTATION_TIME.dividedBy(2));
+        // An earlier change of the setting may have arrived late.
+        lowerMinIsrSize();
+        simulation.runFor(ADAPTATION_TIME.dividedBy(2));
         for (int round = 0; round < 20; round++) {
             producers.forEach(SimulatedProducer::sendBatch);
             if (!simulation.tryRunUntil(() -> producers.stream().allMatch(SimulatedProducer::isIdle), WRITE_TIMEOUT)) {
@@ -130,6 +125,18 @@ public final class Outages {
         }
         workload.resumeReaders();
         repair.run();
+    }
+
+    private void lowerMinIsrSize() {
+        new Operator(cluster, checker)
+                .repeatUntil(
+                        "min.insync.replicas=2",
+                        () -> Objects.requireNonNull(cluster.getImage().getTopic(workload.getTopicId()))
+                                        .config()
+                                        .minIsrSize()
+                                == 2,
+                        () -> new AdminChanges(cluster, checker, workload)
+                                .changeSettings(Map.of("min.insync.replicas", "2")));
     }
 
     private Runnable blockReplicationPort(SimulatedBroker broker) {
