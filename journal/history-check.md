@@ -65,7 +65,8 @@ topic, and the earliest offset may fall only at a `restore`. The tests, not the 
 product's storage module, because a search for raw bytes would also find deleted records in reused files.
 
 A false alarm: `UNJUSTIFIED_OUT_OF_RANGE`, 33 times, for a consumer inside a gap that DeleteRecords had passed. Its position and the
-earliest offset were both mapped to the gap's end. The position is now mapped to the offset before it.
+earliest offset were both mapped to the gap's end. The position is now mapped to the offset before it. Two more came from a ListOffsets call
+that started before a `restore` and was answered after it.
 
 `DisasterHistoryTest` found that a gap skipped 1,245 records whose only copy was a complete object that had not been committed.
 

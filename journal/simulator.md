@@ -98,6 +98,7 @@ new log start offset, under the setting in the image that holds the removal.
 | `LOST_LINK` | 14 of 60 | 2, 3, 12 | A write took over 3 s (13), or the cluster never recovered (1). This count includes the false alarm below |
 | `--faults WRONG_CLOCKS` | 93 of 200 | 0, 3, 4 | A removal before its time (50), expired producer state (25), retention or deletion stopped (18) |
 | `--faults RETENTION_CHANGE` | 24 of 200 | 4, 8, 14 | A removal that the current setting does not allow |
+| `--faults INACCESSIBLE_FILES`, on the parent of `b4a78b8` | 41 of 60 | 2, 3, 4 | The cluster never became healthy again |
 
 `LOST_LINK` found nothing (0 of 60) while it blocked only whole links: a broker without any link leaves the ISR and is not elected. The fault
 needs a broker that reaches the others while they cannot reach it, so the network can now block one listener.
@@ -106,9 +107,13 @@ needs a broker that reaches the others while they cannot reach it, so the networ
 
 | Fault | Seed | Fix |
 |---|---|---|
-| A recovery kept the longest log, whose last records a later epoch had replaced and acknowledged. Readers then saw two records at one offset | 2 of `LOST_DISKS` | A leader commits nothing in an epoch until the metadata has its start |
+| A recovery kept the longest log, whose last records a later epoch had replaced and acknowledged. Readers then saw two records at one offset | 2 of `LOST_DISKS` | A leader commits nothing in an epoch until the metadata has its start; after a restore, the unproven records are retained instead of served |
 | A partition was added after the last snapshot, lost with all its disks, and created again at offset 0 | 8 of 250 `RESTORE` | Such a partition starts above a gap |
 | Leadership returned every 10 s to a broker whose replication port was blocked | 64, 74 of `LOST_LINK` | Brokers probe their peers' ports |
+| A partition resumed from a remote log whose objects had all expired, and refused a running producer's next sequence | 170 of `OLD_DISKS` | A reset without a producer snapshot counts as expired state |
+| A follower of the offsets topic retained its segments at every skipped upload, which filled its disk during a store outage | 153 of `FULL_DISKS` | Superseded segments are not retained |
+| After a restore, uploads that had been skipped since the snapshot became a placeholder for a missing object | 3,998 of `RESTORE` | In the offsets topic, such a hole becomes a gap |
+| `quarantine/` did not count against `local.capacity.bytes` | 2 of 300 `FULL_DISKS` | It counts, like `retained/` |
 
 The first two were at first proposed as documented limits, and for some commits the simulator ended such seeds early and counted them. Both reuse
 offsets, so they are failures.
@@ -117,6 +122,7 @@ offsets, so they are failures.
 refuses writes for a minute, which looked like a stall beside a lost link (4 of 100). A partition that was added just before every disk was rolled
 back had only records of the last second. A recovery 52 ms after a disk was swapped used the report of the process that had just lost its power; the
 operator now waits until that process is no longer listed as active. After a restore, a gap may begin with records that were deleted and never uploaded.
+Drains and changes of the minimum ISR took effect after the operator had undone them. A power loss brought deleted files back, above the capacity.
 
 ## Planted bugs
 
