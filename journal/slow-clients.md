@@ -26,6 +26,16 @@ Each component also sized itself from the direct memory, with floors for each sh
 - **TLS handshakes have event loops of their own, at nice +6.** Netty's executor for delegated tasks does not help: with BoringSSL the signature is not such a task.
   Peers likewise authenticate on the acceptor, and get the server's proof only after the move, so that no frame can arrive in between.
 - **Logins and slow backlogs are paced on the shard** (`RequestPacer`): 8 set-up requests per poll, and 512 KiB of slow frames in flight.
+- **A frame that has been arriving for 250 ms moves to the connection loop, and is read at intervals** of up to 250 ms. In the `devices` workload, reading and
+  decrypting cost more than storing. The table has one broker's CPU milliseconds per second at the peak, from one run each on a busy machine, where latency was too noisy to compare.
+
+| | Shard | Connection loop |
+|---|---|---|
+| Read on the shard, at every packet | 820 | 120 |
+| Moved to the connection loop | 350 | 680 |
+| Also read at intervals | 300 | 310 |
+
+The JIT compiler took up to 900 ms per second meanwhile, because a broker first runs these paths during the reconnection.
 
 A wrong guess: TLS seemed to encrypt a whole fetch response into a private copy, so responses were sliced and fed by writability. The test for it passed
 without the change (20 unread responses of 16 MiB, 24 MiB in the pool), because Netty 4.2.21 already suspends encryption. The slicing was removed and the test kept.

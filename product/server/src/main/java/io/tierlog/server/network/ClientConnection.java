@@ -376,16 +376,20 @@ public final class ClientConnection {
         }
     }
 
-    /** A slow link needs a read for every few packets, which would take the shard's time from live requests. */
-    private void moveToConnectionLoop() {
-        ListenerShard connectionLoop = shard.findConnectionLoop();
-        if (connectionLoop != null
-                && migrationTarget == null
-                && shardState == null
-                && exchanges.isEmpty()
-                && frames.isProduceFrame()) {
-            migrationTarget = connectionLoop;
+    /** A slow link would cause a read for every packet, so it is read at intervals, and not on a shard if possible. */
+    private void deferLongUpload() {
+        if (migrationTarget != null || !exchanges.isEmpty() || !reading) {
+            return;
+        }
+        migrationTarget = shardState == null && frames.isProduceFrame() ? shard.findConnectionLoop() : null;
+        if (migrationTarget != null) {
             scheduleFlush();
+            return;
+        }
+        int pauseMs = frames.computeReadPauseMs();
+        if (pauseMs > 0) {
+            throttleRequests(pauseMs);
+            setReading(false);
         }
     }
 
@@ -455,7 +459,7 @@ public final class ClientConnection {
             if (!session.isAuthenticated()) {
                 shard.getPendingLogins().recordProgress(channel);
             } else if (admission.isLongUpload()) {
-                moveToConnectionLoop();
+                deferLongUpload();
             }
         }
 

@@ -30,6 +30,15 @@ final class FrameAdmission {
 
     private static final long LONG_UPLOAD_NANOS = 250_000_000;
 
+    /** A pause lets at most this much arrive, far less than a TCP receive window, so it does not slow the sender down. */
+    private static final int MAX_BYTES_PER_PAUSE = 32 << 10;
+
+    /** This much may have arrived without being delivered. */
+    private static final int TLS_RECORD_BYTES = 16 << 10;
+
+    private static final int MIN_PAUSE_MS = 20;
+    private static final int MAX_PAUSE_MS = 250;
+
     private final FrameBudget budget;
     private final Clock clock;
     private final Supplier<EventLoop> currentLoop;
@@ -38,6 +47,8 @@ final class FrameAdmission {
     private @Nullable Reservation reservation;
     private int reservedBytes;
     private long startNanos;
+    private long sampleStartNanos;
+    private int sampleStartBytes;
     private boolean waiting;
     private boolean classified;
     private int lastFrameBytes;
@@ -67,6 +78,8 @@ final class FrameAdmission {
         if (reservation == null) {
             reservation = new Reservation();
             startNanos = clock.getMonotonicNanos();
+            sampleStartNanos = startNanos;
+            sampleStartBytes = 0;
         }
         if (plausibleBytes == frameBytes && budget.tryReserveFrame(reservation, frameBytes)) {
             reservedBytes = frameBytes;
@@ -118,6 +131,21 @@ final class FrameAdmission {
         return reservation != null
                 && lastSpeed != Speed.FAST
                 && clock.getMonotonicNanos() - startNanos > LONG_UPLOAD_NANOS;
+    }
+
+    /** Returns for how long the socket of a long upload need not be read, or 0. The pause ends before the frame does. */
+    int computeReadPauseMs(int receivedBytes, int missingBytes) {
+        long nowNanos = clock.getMonotonicNanos();
+        int sampleBytes = receivedBytes - sampleStartBytes;
+        long pauseMs = Math.min(MAX_BYTES_PER_PAUSE, missingBytes / 2)
+                * ((nowNanos - sampleStartNanos) / 1_000_000)
+                / Math.max(sampleBytes, TLS_RECORD_BYTES);
+        // The rate is measured anew after each pause, so that a wait for admission does not make a fast link look slow.
+        if (pauseMs >= MIN_PAUSE_MS || sampleBytes >= TLS_RECORD_BYTES) {
+            sampleStartNanos = nowNanos;
+            sampleStartBytes = receivedBytes;
+        }
+        return pauseMs < MIN_PAUSE_MS ? 0 : (int) Math.min(pauseMs, MAX_PAUSE_MS);
     }
 
     int getReservedBytes() {

@@ -150,6 +150,14 @@ final class FrameReader {
         }
     }
 
+    /** Returns for how long the incomplete frame of a long upload need not be read, or 0. */
+    int computeReadPauseMs() {
+        ByteBuf input = Objects.requireNonNull(buffer);
+        int receivedBytes = input.readableBytes() + overflowBytes;
+        return admission.computeReadPauseMs(
+                receivedBytes, Integer.BYTES + input.getInt(input.readerIndex()) - receivedBytes);
+    }
+
     boolean hasInput() {
         return buffer != null;
     }
