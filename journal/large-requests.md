@@ -27,7 +27,8 @@ The figures are single runs on 32 CPUs with a load average of about 55, so they 
   the schema and inserts under temporary keys: 0.5 s for 29,900 equal names, on the background loop. Only 128 entries are parsed inline.
   The stock client has the same cost when it reads such a response, so the test and the benchmark decode by the schema too.
 - **Every shard looked up every topic for each image.** With 29,900 topics a reassignment of all took 28 s and delayed other clients by
-  2.2 s. The topics are now compared once for each image, in one pass over the two sorted maps.
+  2.2 s. One pass over the two sorted maps for each image was not enough: it ran on the loop that
+  sends heartbeats, and after a broker was fenced that loop fell 50 s behind. Applying a delta now reports the topics that it touches.
 - **Opening 3,700 replicas on each shard in one task** delayed writes by 1.0 to 1.9 s. A broker now opens 256 every 10 ms, and any other
   at its first request.
 

@@ -254,10 +254,10 @@ public final class Broker {
                         (first, second) -> first.thenCombine(second, Boolean::logicalOr));
     }
 
-    private void distributeImage(MetadataImage image, long brokerEpoch) {
-        List<TopicChange> changes = TopicChange.listChanges(latestImage, image);
+    private void distributeImage(MetadataImage image, List<TopicChange> changes, long brokerEpoch) {
+
         latestImage = image;
-        health.updateImage(image);
+        health.updateImage(image, changes);
         bucket.applyImage(image);
         if (registered) {
             logServices.forEach(

@@ -17,6 +17,7 @@ import org.pcollections.TreePMap;
 /** Applies the records of one entry. All collections are persistent, so a change copies only its path. */
 final class ImageBuilder {
     private final MetadataPosition position;
+    private final Consumer<UUID> topicListener;
     private final int generation;
     private UUID clusterId;
     private @Nullable UUID bucketId;
@@ -33,7 +34,8 @@ final class ImageBuilder {
     private TreePMap<PartitionId, CommittedLog> committedLogs;
     private @Nullable RestoreState restoreState;
 
-    ImageBuilder(MetadataImage image, MetadataPosition position) {
+    ImageBuilder(MetadataImage image, MetadataPosition position, Consumer<UUID> topicListener) {
+        this.topicListener = topicListener;
         this.position = position;
         generation = image.generation();
         clusterId = image.clusterId();
@@ -149,6 +151,7 @@ final class ImageBuilder {
         } else if (!topic.name().equals(name)) {
             topicIdsByName = topicIdsByName.minus(topic.name()).plus(name, topicId);
         }
+        topicListener.accept(topicId);
         topics = topics.plus(topicId, new Topic(topicId, name, config, topic == null ? List.of() : topic.partitions()));
     }
 
@@ -171,6 +174,7 @@ final class ImageBuilder {
             unpublishedGaps = unpublishedGaps.minus(partitionId);
             committedLogs = committedLogs.minus(partitionId);
         }
+        topicListener.accept(topic.topicId());
         topics = topics.minus(topic.topicId());
         topicIdsByName = topicIdsByName.minus(topic.name());
     }
@@ -231,6 +235,7 @@ final class ImageBuilder {
     }
 
     private void setPartitions(Topic topic, List<Partition> partitions) {
+        topicListener.accept(topic.topicId());
         topics = topics.plus(topic.topicId(), new Topic(topic.topicId(), topic.name(), topic.config(), partitions));
     }
 }

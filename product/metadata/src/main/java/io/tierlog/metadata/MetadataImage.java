@@ -7,6 +7,7 @@ import io.tierlog.metadata.access.AccessControl;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -66,7 +67,13 @@ public record MetadataImage(
 
     /** Returns the image after the entry at {@code entryPosition}. The cost depends on the records, not on the image. */
     public MetadataImage applyEntry(MetadataPosition entryPosition, List<MetadataRecord> records) {
-        ImageBuilder builder = new ImageBuilder(this, entryPosition);
+        return applyEntry(entryPosition, records, _ -> {});
+    }
+
+    /** Also passes the id of each topic that a record creates, changes or deletes to {@code topicListener}. */
+    public MetadataImage applyEntry(
+            MetadataPosition entryPosition, List<MetadataRecord> records, Consumer<UUID> topicListener) {
+        ImageBuilder builder = new ImageBuilder(this, entryPosition, topicListener);
         records.forEach(builder::applyRecord);
         return builder.buildImage();
     }

@@ -81,8 +81,8 @@ final class AssignmentFile {
     }
 
     /** Passes each image that has this start's registration. */
-    void updateImage(MetadataImage image) {
-        changed = changed || latestImage == null || hasOwnChange(latestImage, image);
+    void updateImage(MetadataImage image, List<TopicChange> changes) {
+        changed = changed || latestImage == null || hasOwnChange(changes);
         latestImage = image;
         initialSnapshot = null;
         if (changed && !writing) {
@@ -126,8 +126,8 @@ final class AssignmentFile {
                 });
     }
 
-    private boolean hasOwnChange(MetadataImage previousImage, MetadataImage image) {
-        return TopicChange.listChanges(previousImage, image).stream()
+    private boolean hasOwnChange(List<TopicChange> changes) {
+        return changes.stream()
                 .anyMatch(change -> change.current() != null && hasOwnChange(change.previous(), change.current()));
     }
 

@@ -1,11 +1,17 @@
 package io.tierlog.broker.control;
 
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.ControllerMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a broker's image from snapshots and deltas, and never moves it backwards. Owned by the metadata client's loop. */
@@ -14,6 +20,12 @@ final class ImageFollower {
 
     /** The position of {@code image}, or without one the position from the disk. */
     private @Nullable AppliedPosition highestApplied;
+
+    /** The image at the last {@link #takeChanges}. */
+    private MetadataImage comparedImage = MetadataImage.EMPTY;
+
+    /** Includes every topic that differs between {@link #comparedImage} and {@link #image}. */
+    private final NavigableSet<UUID> changedTopicIds = new TreeSet<>();
 
     private ByteArrayOutputStream snapshotBuffer = new ByteArrayOutputStream();
 
@@ -51,6 +63,8 @@ final class ImageFollower {
                             snapshot.position().index(),
                             highestApplied));
         }
+        changedTopicIds.addAll(comparedImage.topics().keySet());
+        changedTopicIds.addAll(snapshot.topics().keySet());
         setImage(snapshot, chunk.leadershipId());
     }
 
@@ -61,8 +75,17 @@ final class ImageFollower {
                     .formatted(delta.entry().baseIndex(), highestApplied));
         }
         setImage(
-                image.applyEntry(delta.position(), delta.entry().records()),
+                image.applyEntry(delta.position(), delta.entry().records(), changedTopicIds::add),
                 delta.entry().leadershipId());
+    }
+
+    /** Returns the topics that have changed since the previous call. After a delta, the cost does not depend on the other topics. */
+    List<TopicChange> takeChanges() {
+        MetadataImage current = Objects.requireNonNull(image);
+        List<TopicChange> changes = TopicChange.listChanges(comparedImage, current, changedTopicIds);
+        comparedImage = current;
+        changedTopicIds.clear();
+        return changes;
     }
 
     private void setImage(MetadataImage newImage, long leadershipId) {

@@ -7,6 +7,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerClient;
@@ -45,7 +46,7 @@ public final class MetadataClient implements ControllerClient {
     /** Receives the images of a broker. */
     public interface Listener {
         /** Called in order on the client's loop, and only with images that contain this start's registration. */
-        void onImage(MetadataImage image, long brokerEpoch);
+        void onImage(MetadataImage image, List<TopicChange> changes, long brokerEpoch);
     }
 
     /** The stages of a session. */
@@ -316,8 +317,9 @@ public final class MetadataClient implements ControllerClient {
             positionFile.updatePosition(Objects.requireNonNull(follower.getHighestApplied()));
         }
         brokerEpoch = registration.brokerEpoch();
-        assignmentFile.updateImage(image);
-        listener.onImage(image, brokerEpoch);
+        List<TopicChange> changes = follower.takeChanges();
+        assignmentFile.updateImage(image, changes);
+        listener.onImage(image, changes, brokerEpoch);
         connected = true;
         requests.attachSession(link);
         if (registration.status() == BrokerRegistration.Status.STOPPING) {

@@ -6,6 +6,7 @@ import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.wire.BrokerCondition;
 import java.time.Duration;
 import java.util.List;
@@ -89,16 +90,16 @@ public final class BrokerHealth {
 
     /** Passes each image. Called on the metadata client's loop. */
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
-    public void updateImage(MetadataImage newImage) {
+    public void updateImage(MetadataImage newImage, List<TopicChange> changes) {
         if (image == null) {
             loop.schedule(TICK_INTERVAL, this::handleTick);
         } else {
-            IsrChangeLog.logChanges(brokerId, image, newImage);
+            IsrChangeLog.logChanges(brokerId, changes);
         }
         if (image == null || image.brokers() != newImage.brokers()) {
             peers.updateBrokers(newImage.brokers());
         }
-        watchdog.exemptImage(countChangedPartitions(image == null ? MetadataImage.EMPTY : image, newImage));
+        watchdog.exemptImage(countChangedPartitions(changes));
         image = newImage;
     }
 
@@ -130,15 +131,12 @@ public final class BrokerHealth {
         };
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private static int countChangedPartitions(MetadataImage previousImage, MetadataImage newImage) {
-        if (previousImage.topics() == newImage.topics()) {
-            return 0;
-        }
+    private static int countChangedPartitions(List<TopicChange> changes) {
         int count = 0;
-        for (Topic topic : newImage.topics().values()) {
-            Topic previousTopic = previousImage.getTopic(topic.topicId());
-            if (previousTopic != topic) {
+        for (TopicChange change : changes) {
+            Topic previousTopic = change.previous();
+            Topic topic = change.current();
+            if (topic != null) {
                 count += topic.listChangedIndexes(previousTopic == null ? List.of() : previousTopic.partitions())
                         .size();
             }

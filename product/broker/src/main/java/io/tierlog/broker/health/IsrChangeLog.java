@@ -1,6 +1,5 @@
 package io.tierlog.broker.health;
 
-import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
@@ -22,10 +21,10 @@ final class IsrChangeLog {
 
     private IsrChangeLog() {}
 
-    static void logChanges(int brokerId, MetadataImage previousImage, MetadataImage image) {
+    static void logChanges(int brokerId, List<TopicChange> changes) {
 
         Map<String, List<String>> partitionsByChange = new TreeMap<>();
-        for (TopicChange change : TopicChange.listChanges(previousImage, image)) {
+        for (TopicChange change : changes) {
             Topic previousTopic = change.previous();
             Topic topic = change.current();
             if (previousTopic == null || topic == null) {

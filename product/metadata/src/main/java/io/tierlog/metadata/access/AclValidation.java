@@ -52,7 +52,7 @@ public final class AclValidation {
     }
 
     /** Returns the operations that Kafka defines. Requests for an unsupported feature are refused for every principal. */
-    private static Set<AclOperation> listOperations(ResourceType type) {
+    public static Set<AclOperation> listOperations(ResourceType type) {
         return switch (type) {
             case TOPIC ->
                 EnumSet.of(

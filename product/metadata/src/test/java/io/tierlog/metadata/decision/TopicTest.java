@@ -8,6 +8,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
+import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
@@ -18,7 +19,9 @@ import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.DeleteTopic;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -154,17 +157,26 @@ class TopicTest {
                 .toList();
         MetadataImage previousImage = cluster.image;
         List<TopicChange> expected = new ArrayList<>();
-        for (int index = 0; index < topics.size(); index += 3) {
-            cluster.sendRequest(new DeleteTopic(topics.get(index).topicId()));
-            expected.add(new TopicChange(topics.get(index), null));
-            Topic grown = topics.get(index + 1);
-            cluster.sendRequest(new CreatePartitions(grown.topicId(), 2, List.of(), false));
-            expected.add(new TopicChange(grown, cluster.image.getTopic(grown.topicId())));
-            expected.add(new TopicChange(null, cluster.createTopic("new-" + index, 1, 1)));
-        }
-        assertThat(TopicChange.listChanges(previousImage, cluster.image)).containsExactlyInAnyOrderElementsOf(expected);
-        assertThat(TopicChange.listChanges(previousImage, MetadataImage.EMPTY))
-                .hasSize(previousImage.topics().size());
+        List<MetadataRecord> records = cluster.commitDecision(entry -> {
+            for (int index = 0; index < topics.size(); index += 5) {
+                entry.decideRequest(new DeleteTopic(topics.get(index).topicId()));
+                expected.add(new TopicChange(topics.get(index), null));
+                Topic grown = topics.get(index + 1);
+                entry.decideRequest(new CreatePartitions(grown.topicId(), 2, List.of(), false));
+                expected.add(new TopicChange(grown, entry.getImage().getTopic(grown.topicId())));
+                Topic moved = topics.get(index + 2);
+                entry.decideRequest(
+                        new ControllerRequest.ReassignPartition(new PartitionId(moved.topicId(), 0), List.of(1, 2)));
+                expected.add(new TopicChange(moved, entry.getImage().getTopic(moved.topicId())));
+                entry.decideRequest(new CreateTopic("new-" + index, 1, 1, List.of(), new TreeMap<>(), false));
+                expected.add(new TopicChange(null, entry.getImage().getTopic("new-" + index)));
+            }
+            return entry.getRecords();
+        });
+        Set<UUID> changedIds = new HashSet<>();
+        MetadataImage image = previousImage.applyEntry(cluster.image.position(), records, changedIds::add);
+        assertThat(TopicChange.listChanges(previousImage, image, changedIds))
+                .containsExactlyInAnyOrderElementsOf(expected);
     }
 
     @Test

@@ -1,7 +1,9 @@
 package io.tierlog.server.cluster;
 
+import io.tierlog.metadata.access.AclValidation;
 import io.tierlog.metadata.access.Permissions;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
 
 /** The bit sets of the operations that a client may perform, as descriptions report them on request. */
 public final class AuthorizedOperations {
@@ -11,23 +13,8 @@ public final class AuthorizedOperations {
     private static final int GROUP_OPERATIONS =
             Permissions.encodeOperations(AclOperation.READ, AclOperation.DELETE, AclOperation.DESCRIBE);
 
-    private static final int TOPIC_OPERATIONS = Permissions.encodeOperations(
-            AclOperation.READ,
-            AclOperation.WRITE,
-            AclOperation.CREATE,
-            AclOperation.DELETE,
-            AclOperation.ALTER,
-            AclOperation.DESCRIBE,
-            AclOperation.DESCRIBE_CONFIGS,
-            AclOperation.ALTER_CONFIGS);
-    private static final int CLUSTER_OPERATIONS = Permissions.encodeOperations(
-            AclOperation.CREATE,
-            AclOperation.ALTER,
-            AclOperation.DESCRIBE,
-            AclOperation.CLUSTER_ACTION,
-            AclOperation.DESCRIBE_CONFIGS,
-            AclOperation.ALTER_CONFIGS,
-            AclOperation.IDEMPOTENT_WRITE);
+    private static final int TOPIC_OPERATIONS = encodeOperations(ResourceType.TOPIC);
+    private static final int CLUSTER_OPERATIONS = encodeOperations(ResourceType.CLUSTER);
 
     private AuthorizedOperations() {}
 
@@ -41,5 +28,9 @@ public final class AuthorizedOperations {
 
     static int describeCluster(Permissions permissions) {
         return CLUSTER_OPERATIONS & permissions.getClusterOperations();
+    }
+
+    private static int encodeOperations(ResourceType type) {
+        return Permissions.encodeOperations(AclValidation.listOperations(type).toArray(AclOperation[]::new));
     }
 }

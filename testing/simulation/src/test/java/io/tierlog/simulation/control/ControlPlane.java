@@ -122,7 +122,8 @@ final class ControlPlane {
                 new Endpoint(node.getName(), 2),
                 null,
                 1);
-        broker.client = new MetadataClient(environment, config, broker::recordImage, _ -> {});
+        broker.client = new MetadataClient(
+                environment, config, (image, _, brokerEpoch) -> broker.recordImage(image, brokerEpoch), _ -> {});
         broker.client.start();
         return broker;
     }
