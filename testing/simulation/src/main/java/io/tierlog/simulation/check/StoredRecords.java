@@ -35,8 +35,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Reads which records a disk or the bucket holds, without asking a node and without changing either. */
 final class StoredRecords {
-    /** The offset and the leader epoch identify a record. */
-    record StoredRecord(PartitionId partitionId, long offset, int epoch) {}
+    /** The offset and the leader epoch identify a record; {@code proven} if its copy alone shows that it is committed. */
+    record StoredRecord(PartitionId partitionId, long offset, int epoch, boolean proven) {}
 
     private StoredRecords() {}
 
@@ -57,7 +57,7 @@ final class StoredRecords {
                     SegmentReader reader = simulation.await(
                             CompletableFuture.supplyAsync(() -> log.openSegment(segment, segment.getEndOffset()), loop)
                                     .thenCompose(Function.identity()));
-                    readSegment(log.getPartitionId(), reader, segment.getStartOffset(), records);
+                    readSegment(log, reader, segment.getStartOffset(), records);
                 }
             }
         } catch (IOException e) {
@@ -72,7 +72,7 @@ final class StoredRecords {
         try {
             for (Path path : disk.listFiles()) {
                 if (path.toString().contains(partitionId + "/")) {
-                    addBatches(partitionId, ByteBuffer.wrap(disk.getFileAccess().readFile(path)), records);
+                    addBatches(partitionId, ByteBuffer.wrap(disk.getFileAccess().readFile(path)), 0, records);
                 }
             }
         } catch (IOException e) {
@@ -90,7 +90,8 @@ final class StoredRecords {
             if (object != null && upload.kind() == OpenUpload.Kind.SEGMENT) {
                 SegmentFooter footer = decodeFooter(key, object);
                 LongStream.range(upload.startOffset(), footer.createEntry(0).endOffset())
-                        .forEach(offset -> records.add(new StoredRecord(partitionId, offset, footer.dataEpoch())));
+                        .forEach(
+                                offset -> records.add(new StoredRecord(partitionId, offset, footer.dataEpoch(), true)));
             }
         }
         return records;
@@ -106,14 +107,13 @@ final class StoredRecords {
         }
     }
 
-    private static void readSegment(
-            PartitionId partitionId, SegmentReader reader, long startOffset, List<StoredRecord> records) {
+    private static void readSegment(LocalLog log, SegmentReader reader, long startOffset, List<StoredRecord> records) {
         try {
             for (long offset = startOffset;
                     offset < reader.getEndOffset();
                     offset = records.getLast().offset() + 1) {
                 ByteBuf batches = reader.readBatches(offset, reader.getEndOffset(), Integer.MAX_VALUE / 2);
-                addBatches(partitionId, batches.nioBuffer(), records);
+                addBatches(log.getPartitionId(), batches.nioBuffer(), log.getHighWatermark(), records);
                 batches.release();
             }
         } catch (IOException _) {
@@ -121,13 +121,14 @@ final class StoredRecords {
         }
     }
 
-    private static void addBatches(PartitionId partitionId, ByteBuffer batches, List<StoredRecord> records) {
+    private static void addBatches(
+            PartitionId partitionId, ByteBuffer batches, long highWatermark, List<StoredRecord> records) {
         try {
             for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
                 batch.ensureValid();
                 LongStream.range(batch.baseOffset(), batch.nextOffset())
-                        .forEach(offset ->
-                                records.add(new StoredRecord(partitionId, offset, batch.partitionLeaderEpoch())));
+                        .forEach(offset -> records.add(new StoredRecord(
+                                partitionId, offset, batch.partitionLeaderEpoch(), offset < highWatermark)));
             }
         } catch (CorruptRecordException _) {
             // Padding, an index or the contents of a reused file follow the last batch.

@@ -34,6 +34,9 @@ public final class SurvivalCheck {
     /** The first committed offset without a copy, of the partitions whose loss no gap has reported yet. */
     private final Map<PartitionId, Long> firstLostOffsets = new HashMap<>();
 
+    /** The end of the records that an object or a stored high watermark proved committed after the last destruction. */
+    private final Map<PartitionId, Long> provenEndOffsets = new HashMap<>();
+
     private final Map<PartitionId, Integer> lossCounts = new HashMap<>();
     /** The disks that are intact but not attached, by broker id. */
     private final Map<Integer, SimulatedDisk.Snapshot> detachedDisks = new LinkedHashMap<>();
@@ -91,14 +94,16 @@ public final class SurvivalCheck {
     /**
      * Checks the gaps that one recovery has just recorded, in offset order; it keeps the objects between them.
      *
-     * @param unprovenOffset from where on the cluster cannot know whether a later epoch has replaced a surviving log's
-     *     records. It must not serve those at their offsets, but keep them like the records of an unreachable replica
+     * @param unprovenOffset from where on the metadata cannot show whether a later epoch has replaced a surviving log's
+     *     records. Unless their copy proves them, they may be kept like the records of an unreachable replica
      */
     public void checkGaps(PartitionId partitionId, List<OffsetRange> gaps, long unprovenOffset) {
         CommitHistory commits = getCommits(partitionId);
         long survivingEndOffset = getSurvivingEndOffset(partitionId);
-        long requiredEndOffset =
-                confirmedPartitions.remove(partitionId) ? 0 : Math.min(survivingEndOffset, unprovenOffset);
+        long requiredEndOffset = confirmedPartitions.remove(partitionId)
+                ? 0
+                : Math.min(
+                        survivingEndOffset, Math.max(unprovenOffset, provenEndOffsets.getOrDefault(partitionId, 0L)));
         for (OffsetRange gap : gaps) {
             // After a restore, a gap may begin with records that were deleted or superseded, and so never uploaded.
             long startOffset = commits.skipObsoleteOffsets(gap.startOffset());
@@ -175,13 +180,16 @@ public final class SurvivalCheck {
             if (!uploadedRecords.isEmpty()) {
                 LOG.info("An uncommitted object has {}", uploadedRecords.getLast());
             }
-            Set<Long> storedOffsets = Stream.concat(copies.stream(), uploadedRecords.stream())
+            Map<Long, Boolean> provenByOffset = Stream.concat(copies.stream(), uploadedRecords.stream())
                     .filter(stored -> stored.partitionId().equals(partitionId)
                             && commits.isCommitted(stored.offset(), stored.epoch()))
-                    .map(StoredRecord::offset)
-                    .collect(Collectors.toSet());
+                    .collect(Collectors.toMap(StoredRecord::offset, StoredRecord::proven, Boolean::logicalOr));
             long offset = partition.remoteLog().endOffset();
-            while (storedOffsets.contains(offset)) {
+            while (provenByOffset.getOrDefault(offset, false)) {
+                offset++;
+            }
+            provenEndOffsets.put(partitionId, offset);
+            while (provenByOffset.containsKey(offset)) {
                 offset++;
             }
             if (offset < commits.getEndOffset()) {
