@@ -304,7 +304,7 @@ public final class InvariantChecker {
             }
             // A segment that is committed below the log start offset leaves the chain in the same entry.
             history.checkCondition(
-                    segment.startOffset() == observation.commits.skipGaps(expectedOffset)
+                    segment.startOffset() == remoteLog.skipGaps(expectedOffset)
                             || (segment.startOffset() > expectedOffset
                                     && segment.startOffset() <= remoteLog.logStartOffset()),
                     "One remote chain: %s was committed at remoteEndOffset=%d",
