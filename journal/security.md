@@ -78,3 +78,10 @@ no reader can tell from a torn write. The test now requires that the frame of ea
 
 The SASL fuzzer at first used credentials with one iteration, which Kafka's SCRAM server refuses. It passed without ever reaching the
 second message; the test with the right password showed that.
+
+## Users that are created again
+
+A session checked only that its user name still existed, so an idle connection outlived a deletion that was followed by a creation.
+Comparing the credential would also end every connection at a password change, which a rotation must not do. The controller therefore
+stores a random `userId` with a user's first credential, and a session keeps the id of its login. Counting deletions in a broker's
+memory was rejected, because a broker that catches up from a snapshot never applies them.
