@@ -2,6 +2,7 @@ package io.tierlog.simulation.check;
 
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class CommitHistory {
 
     private long endOffset;
     private long deletedEndOffset;
+    private long obsoleteEndOffset;
 
     /** Returns the highest high watermark that any replica has had. */
     public long getEndOffset() {
@@ -50,13 +52,15 @@ public final class CommitHistory {
         endOffset = highWatermark;
     }
 
-    /** Returns the end of the records that have been deleted or superseded, even if a restore has undone that. */
+    /** Returns the highest log start offset that the metadata has had; a restore may lower the current one. */
     public long getDeletedEndOffset() {
         return deletedEndOffset;
     }
 
-    public void observeDeletion(long obsoleteEndOffset) {
-        deletedEndOffset = Math.max(deletedEndOffset, obsoleteEndOffset);
+    /** Records up to where the records are deleted or superseded. */
+    public void observeRemoteLog(RemoteLog remoteLog) {
+        deletedEndOffset = Math.max(deletedEndOffset, remoteLog.logStartOffset());
+        obsoleteEndOffset = Math.max(obsoleteEndOffset, remoteLog.getObsoleteEndOffset());
     }
 
     /** Records offsets that {@code partition recover} has skipped. */
@@ -78,9 +82,9 @@ public final class CommitHistory {
         return nextOffset;
     }
 
-    /** Returns the first offset at or after {@code offset} that has never been deleted or been part of a gap. */
+    /** Returns the first offset at or after {@code offset} that has never been deleted, superseded or part of a gap. */
     public long skipObsoleteOffsets(long offset) {
-        return skipGaps(Math.max(offset, deletedEndOffset));
+        return skipGaps(Math.max(offset, obsoleteEndOffset));
     }
 
     /** Returns the last offset at or before {@code offset} that is in no gap, or -1. */

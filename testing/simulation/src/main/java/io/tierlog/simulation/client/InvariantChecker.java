@@ -153,7 +153,7 @@ public final class InvariantChecker {
             checkReplicas(observation, partition);
             Partition previous = observation.partition;
             if (partition != previous) {
-                observation.commits.observeDeletion(partition.remoteLog().getObsoleteEndOffset());
+                observation.commits.observeRemoteLog(partition.remoteLog());
                 recordGaps(observation, partition.remoteLog());
                 if (partition.state().hasWritableLeader()) {
                     observation.restored = false;

@@ -1,6 +1,8 @@
 package io.tierlog.simulation.fault;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A long or severe failure with its own recovery, during which the {@link FaultKind}s go on. */
 public enum Incident {
@@ -26,23 +28,9 @@ public enum Incident {
     public static final List<Incident> DISK_DISASTERS =
             List.of(LOST_DISKS, UNMOUNTED_DISKS, OLD_DISKS, LATE_DISKS, RESTORE);
 
-    /** Returns the incidents that a seed draws without {@code --incident}. */
+    /** Returns what a seed draws from without {@code --incidents}: half of the seeds have no incident. */
     public static List<Incident> getDefaultIncidents() {
-        return List.of(
-                NONE,
-                NONE,
-                NONE,
-                NONE,
-                NONE,
-                NONE,
-                NONE,
-                NONE,
-                LOST_DISKS,
-                UNMOUNTED_DISKS,
-                OLD_DISKS,
-                LATE_DISKS,
-                ISOLATED_REPLICAS,
-                RESTORE,
-                LOST_LINK);
+        return Stream.concat(Stream.of(values()), Collections.nCopies(values().length - 2, NONE).stream())
+                .toList();
     }
 }
