@@ -68,6 +68,14 @@ A false alarm: `UNJUSTIFIED_OUT_OF_RANGE`, 33 times, for a consumer inside a gap
 earliest offset were both mapped to the gap's end. The position is now mapped to the offset before it. Two more came from a ListOffsets call
 that started before a `restore` and was answered after it.
 
+Another: one recovery reported two gaps, around an object that it had kept. The check had expected one gap per loss and a bucket without holes; it
+now compares each offset with the objects' own ranges.
+
+With every kind of fault, seed 2 and one round (231 s) had no violation. Seed 3 with two rounds had 12 `NO_PROGRESS`, of up to 106 s in the examples, on the
+KIP-848 group. A restore, a rollback of all disks and an erasure of three had followed each other within 90 s, and a member that had not left
+expired 45 s after the second recovery. The likely cause is that a gap in the offsets topic loses the stored idle time, so that each such recovery
+restarts the session. That is not confirmed and not fixed, and the limit of the check is unchanged.
+
 `DisasterHistoryTest` found that a gap skipped 1,245 records whose only copy was a complete object that had not been committed.
 
 ## Options

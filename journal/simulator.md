@@ -113,7 +113,7 @@ needs a broker that reaches the others while they cannot reach it, so the networ
 | A partition resumed from a remote log whose objects had all expired, and refused a running producer's next sequence | 170 of `OLD_DISKS` | A reset without a producer snapshot counts as expired state |
 | A follower of the offsets topic retained its segments at every skipped upload, which filled its disk during a store outage | 153 of `FULL_DISKS` | Superseded segments are not retained |
 | After a restore, uploads that had been skipped since the snapshot became a placeholder for a missing object | 3,998 of `RESTORE` | In the offsets topic, such a hole becomes a gap |
-| A returning disk deleted offset commits inside a gap, because a checkpoint after the recovery had superseded them | 860 of `LATE_DISKS` | They are retained |
+| A returning disk deleted offset commits inside a gap, because a checkpoint after the recovery had superseded them | 860 of `LATE_DISKS` | Open segments are retained. Not fixed: `LocalEviction` deletes the closed ones first |
 | `quarantine/` and `retained/` do not count against `local.capacity.bytes` | 3 of 600 `FULL_DISKS` | Not fixed |
 
 The first two were at first proposed as documented limits, and for some commits the simulator ended such seeds early and counted them. Both reuse

@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,24 +42,27 @@ final class SurvivingCopies {
         this.timeNanos = timeNanos;
     }
 
-    /** Returns one {@link Event.DiskLoss} for each partition. */
+    /** Returns the {@link Event.DiskLoss}, and one {@link Event.StoredObject} for each segment object. */
     List<Event> readBucket(TestCluster cluster) throws IOException {
-        Map<PartitionId, Long> endOffsets = new HashMap<>();
+        List<Event> events = new ArrayList<>(List.of(new Event.DiskLoss(timeNanos)));
         for (var object : cluster.listObjects("data/")) {
             ObjectKeys.ParsedKey key = ObjectKeys.parseKey(object.key());
-            if (key != null && key.upload().kind() == OpenUpload.Kind.SEGMENT) {
+            if (key != null
+                    && key.upload().kind() == OpenUpload.Kind.SEGMENT
+                    && partitionIndexes.containsKey(key.partitionId())) {
                 try {
                     byte[] content = Files.readAllBytes(cluster.getObjectFile(object.key()));
-                    endOffsets.merge(key.partitionId(), decodeEndOffset(object.key(), content), Math::max);
+                    events.add(new Event.StoredObject(
+                            partitionIndexes.get(key.partitionId()),
+                            timeNanos,
+                            key.upload().startOffset(),
+                            decodeEndOffset(object.key(), content)));
                 } catch (NoSuchFileException _) {
                     // Retention has deleted the object since the listing.
                 }
             }
         }
-        return partitionIndexes.entrySet().stream()
-                .<Event>map(entry ->
-                        new Event.DiskLoss(entry.getValue(), timeNanos, endOffsets.getOrDefault(entry.getKey(), 0L)))
-                .toList();
+        return events;
     }
 
     /** Returns one {@link Event.StoredRecords} for each segment. The recovery of the logs changes {@code diskCopy}. */

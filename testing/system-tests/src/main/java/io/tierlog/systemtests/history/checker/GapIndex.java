@@ -108,9 +108,12 @@ final class GapIndex {
                         gap.timeNanos(),
                         mapOffset(gap.partition(), gap.startOffset()),
                         mapOffset(gap.partition(), gap.endOffset()));
-            case Event.DiskLoss loss ->
-                new Event.DiskLoss(
-                        loss.partition(), loss.timeNanos(), mapOffset(loss.partition(), loss.bucketEndOffset()));
+            case Event.StoredObject object ->
+                new Event.StoredObject(
+                        object.partition(),
+                        object.timeNanos(),
+                        mapOffset(object.partition(), object.startOffset()),
+                        mapOffset(object.partition(), object.endOffset()));
             case Event.StoredRecords stored ->
                 new Event.StoredRecords(
                         stored.partition(),

@@ -66,7 +66,7 @@ public final class HistoryChecker {
         recordCheck.checkLogs();
         progressCheck.checkCompletion();
         for (PartitionHistory partition : index.partitions) {
-            new LossCheck(partition, report).checkGaps();
+            new LossCheck(index, partition, report).checkGaps();
             new OffsetCheck(partition, report).checkAnswers();
             new DeletionCheck(partition, report).checkDeletions();
         }

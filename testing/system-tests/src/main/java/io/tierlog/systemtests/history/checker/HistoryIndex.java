@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +27,7 @@ final class HistoryIndex {
     /** The times of the disk losses after which the cluster reported a gap in the offsets topic. */
     final NavigableSet<Long> commitLossTimesNanos = new TreeSet<>();
 
-    private long lastDiskLossNanos;
+    private final NavigableSet<Long> diskLossTimesNanos = new TreeSet<>();
     long startTimeMs;
     long requestTimeoutNanos;
     long loadEndNanos;
@@ -43,14 +44,14 @@ final class HistoryIndex {
             case Event.ClientStart start -> roles.put(start.client(), start.role());
             case Event.PartitionCreation creation ->
                 partitions.add(new PartitionHistory(creation.partition(), creation.timeNanos()));
-            case Event.DiskLoss loss -> {
-                partitions.get(loss.partition()).diskLosses.add(loss);
-                lastDiskLossNanos = loss.timeNanos();
-            }
+            case Event.DiskLoss loss -> diskLossTimesNanos.add(loss.timeNanos());
+            case Event.StoredObject object ->
+                partitions.get(object.partition()).storedObjects.add(object);
             case Event.StoredRecords stored ->
                 partitions.get(stored.partition()).storedRecords.add(stored);
-            case Event.Gap gap when gap.partition() == Event.NONE -> commitLossTimesNanos.add(lastDiskLossNanos);
-            case Event.Gap gap -> partitions.get(gap.partition()).gaps.add(gap);
+            case Event.Gap gap
+            when gap.partition() == Event.NONE -> commitLossTimesNanos.add(findDiskLossBefore(gap.timeNanos()));
+            case Event.Gap gap -> partitions.get(gap.partition()).addGap(gap);
             case Event.Restore restore -> partitions.forEach(partition -> partition.addRestore(restore.timeNanos()));
             case Event.LoadEnd end -> loadEndNanos = end.timeNanos();
             case Event.FinalReadStart start -> finalReadStartNanos = start.timeNanos();
@@ -72,6 +73,11 @@ final class HistoryIndex {
     @Nullable
     Send findSend(int recordId) {
         return recordId >= 0 && recordId < sends.size() ? sends.get(recordId) : null;
+    }
+
+    /** Returns the time of the last disk loss before {@code timeNanos}, or 0. */
+    long findDiskLossBefore(long timeNanos) {
+        return Objects.requireNonNullElse(diskLossTimesNanos.lower(timeNanos), 0L);
     }
 
     /** Returns whether {@code send} was acknowledged with acks=all. */

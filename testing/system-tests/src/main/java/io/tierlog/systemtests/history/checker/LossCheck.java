@@ -9,32 +9,28 @@ import java.util.stream.LongStream;
  * outside a gap is a violation, and that no offset is used again, is the subject of {@link RecordCheck}.
  */
 final class LossCheck {
+    private final HistoryIndex index;
     private final PartitionHistory partition;
     private final CheckReport report;
 
-    LossCheck(PartitionHistory partition, CheckReport report) {
+    LossCheck(HistoryIndex index, PartitionHistory partition, CheckReport report) {
+        this.index = index;
         this.partition = partition;
         this.report = report;
     }
 
     /** Also removes the lost records from the partition's log, since no later answer depends on them. */
     void checkGaps() {
-        long previousGapNanos = 0;
         for (Event.Gap gap : partition.gaps) {
-            Event.DiskLoss loss = null;
-            for (Event.DiskLoss candidate : partition.diskLosses) {
-                if (previousGapNanos < candidate.timeNanos() && candidate.timeNanos() < gap.timeNanos()) {
-                    loss = candidate;
-                }
-            }
+            long lossNanos = index.findDiskLossBefore(gap.timeNanos());
             for (long offset = gap.startOffset(); offset < gap.endOffset(); offset++) {
                 Send send = partition.findRecord(offset);
-                if (send != null && (loss == null || hasCopy(loss, offset, send))) {
+                if (send != null && (send.startNanos() > lossNanos || hasCopy(lossNanos, offset, send))) {
                     report.addViolation(
                             ViolationKind.SURVIVING_COPY_GIVEN_UP,
                             gap.timeNanos(),
-                            "%s: %s skips offset=%d, which had a copy after %s: %s"
-                                    .formatted(partition.partition, gap, offset, loss, send));
+                            "%s: %s skips offset=%d, which had a copy after the disk loss at timeNanos=%d: %s"
+                                    .formatted(partition.partition, gap, offset, lossNanos, send));
                 }
             }
             report.addCount(HistoryChecker.GAPS, 1);
@@ -44,14 +40,16 @@ final class LossCheck {
                         partition.log.set((int) offset, null);
                         report.addCount(HistoryChecker.LOST_RECORDS, 1);
                     });
-            previousGapNanos = gap.timeNanos();
         }
     }
 
-    private boolean hasCopy(Event.DiskLoss loss, long offset, Send send) {
-        return offset < loss.bucketEndOffset()
+    private boolean hasCopy(long lossNanos, long offset, Send send) {
+        return partition.storedObjects.stream()
+                        .anyMatch(object -> object.timeNanos() == lossNanos
+                                && object.startOffset() <= offset
+                                && offset < object.endOffset())
                 || partition.storedRecords.stream()
-                        .anyMatch(stored -> stored.timeNanos() == loss.timeNanos()
+                        .anyMatch(stored -> stored.timeNanos() == lossNanos
                                 && offset >= stored.firstOffset()
                                 && offset - stored.firstOffset() < stored.recordIds().length
                                 && stored.recordIds()[(int) (offset - stored.firstOffset())] == send.recordId());

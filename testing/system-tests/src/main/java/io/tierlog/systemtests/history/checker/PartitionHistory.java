@@ -6,6 +6,7 @@ import io.tierlog.systemtests.history.event.Event.QueryKind;
 import io.tierlog.systemtests.history.event.Event.Send;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class PartitionHistory {
     final List<Event.DeleteRecords> deletions = new ArrayList<>();
     final List<Event.OutOfRange> outOfRangeErrors = new ArrayList<>();
     final List<Event.Gap> gaps = new ArrayList<>();
-    final List<Event.DiskLoss> diskLosses = new ArrayList<>();
+    final List<Event.StoredObject> storedObjects = new ArrayList<>();
     final List<Event.StoredRecords> storedRecords = new ArrayList<>();
 
     /** The committed record at each offset, or null where no client has learned it. */
@@ -45,6 +46,12 @@ final class PartitionHistory {
     PartitionHistory(Event.Partition partition, long creationNanos) {
         this.partition = partition;
         this.creationNanos = creationNanos;
+    }
+
+    /** One recovery may report several gaps, in any order. */
+    void addGap(Event.Gap gap) {
+        gaps.add(gap);
+        gaps.sort(Comparator.comparingLong(Event.Gap::startOffset));
     }
 
     void addRestore(long timeNanos) {

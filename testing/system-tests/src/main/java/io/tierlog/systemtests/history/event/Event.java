@@ -62,11 +62,11 @@ public sealed interface Event {
     /** CreatePartitions was called for the next partition. */
     record PartitionCreation(long timeNanos, Partition partition) implements Event {}
 
-    /**
-     * Several disks were lost or rolled back. The bucket held the offsets below {@code bucketEndOffset}, and the remaining
-     * disks the {@link StoredRecords} with the same {@code timeNanos}.
-     */
-    record DiskLoss(int partition, long timeNanos, long bucketEndOffset) implements Event {}
+    /** Several disks were lost or rolled back. The {@link StoredObject} and {@link StoredRecords} of that time survived. */
+    record DiskLoss(long timeNanos) implements Event {}
+
+    /** A complete segment object with the offsets {@code [startOffset, endOffset)}. */
+    record StoredObject(int partition, long timeNanos, long startOffset, long endOffset) implements Event {}
 
     /** Records at consecutive offsets on one disk. */
     record StoredRecords(int partition, long timeNanos, long firstOffset, int[] recordIds) implements Event {}

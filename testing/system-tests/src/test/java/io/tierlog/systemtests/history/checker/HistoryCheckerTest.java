@@ -426,6 +426,15 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsGapOverAHoleBetweenObjects() throws IOException {
+        addDiskLoss(1);
+        events.add(new Event.StoredObject(0, timeNanos, 2, 3));
+        events.add(new Event.Gap(0, advanceTime(), 1, 2));
+        addRead(FINAL, 0, 0);
+        assertThat(finishHistory(2, 2).getViolationKinds()).doesNotContain(SURVIVING_COPY_GIVEN_UP, LOST_RECORD);
+    }
+
+    @Test
     void detectsGapWithoutDiskLoss() throws IOException {
         assertViolationsAfterGap(SURVIVING_COPY_GIVEN_UP);
     }
@@ -476,7 +485,8 @@ class HistoryCheckerTest {
 
     /** One disk survives with {@code storedRecordIds} from offset 0 on. */
     private void addDiskLoss(long bucketEndOffset, int... storedRecordIds) {
-        events.add(new Event.DiskLoss(0, advanceTime(), bucketEndOffset));
+        events.add(new Event.DiskLoss(advanceTime()));
+        events.add(new Event.StoredObject(0, timeNanos, 0, bucketEndOffset));
         events.add(new Event.StoredRecords(0, timeNanos, 0, storedRecordIds));
     }
 
