@@ -124,6 +124,7 @@ refuses writes for a minute, which looked like a stall beside a lost link (4 of 
 back had only records of the last second. A recovery 52 ms after a disk was swapped used the report of the process that had just lost its power; the
 operator now waits until that process is no longer listed as active. After a restore, a gap may begin with records that were deleted and never uploaded.
 Drains and changes of the minimum ISR took effect after the operator had undone them. A power loss brought deleted files back, above the capacity.
+A failed sync ended a broker just after its fault had ended, and nothing started it again (1 of 6,000).
 
 ## Planted bugs
 

@@ -81,9 +81,13 @@ public final class SimulatedBroker {
 
     /** Lets an {@link IOException} end the current process without failing the simulation. */
     public void allowIoFailures() {
-        node.allowFatalErrors(error -> restartIfUnregistered(error)
-                || Stream.iterate(error, Objects::nonNull, Throwable::getCause)
-                        .anyMatch(IOException.class::isInstance));
+        node.allowFatalErrors(error -> {
+            // The error may end the process only after its fault has ended and has tried to start the broker.
+            simulation.schedule(Duration.ofSeconds(5), this::startBroker);
+            return restartIfUnregistered(error)
+                    || Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                            .anyMatch(IOException.class::isInstance);
+        });
     }
 
     /** Lets the broker stop when it finds itself unregistered, and starts it again then. */
