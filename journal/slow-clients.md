@@ -36,6 +36,19 @@ Each component also sized itself from the direct memory, with floors for each sh
 | Also read at intervals | 300 | 310 |
 
 The JIT compiler took up to 900 ms per second meanwhile, because a broker first runs these paths during the reconnection.
+Running it at nice +6 was worse (last row below).
+
+The whole workload, one run per row, on a machine whose other processes used the listed number of cores. Rows marked * had `retention.ms=3600000` on the live topic. With the
+default of 60 s, every run has a spike 60 s after its first record, at the first uploads, whether or not devices are active.
+
+| | Other cores | Last device, s | Live p99 during the uploads, ms |
+|---|---|---|---|
+| Kafka 4.4 | 19 | 23.8 | 2,023 |
+| Tierlog | 7 | 20.4 | 82 |
+| Tierlog * | 17 | 22.1 | 58 |
+| Tierlog * | 7 | 20.5 | 38 |
+| Tierlog *, one core per broker, backlogs of 1 KB, 2,000 records/s | 0 | 6.0 | 178 |
+| Tierlog *, compiler threads at nice +6 | 5 | 20.9 | 93 |
 
 A wrong guess: TLS seemed to encrypt a whole fetch response into a private copy, so responses were sliced and fed by writability. The test for it passed
 without the change (20 unread responses of 16 MiB, 24 MiB in the pool), because Netty 4.2.21 already suspends encryption. The slicing was removed and the test kept.
