@@ -114,7 +114,8 @@ needs a broker that reaches the others while they cannot reach it, so the networ
 | A follower of the offsets topic retained its segments at every skipped upload, which filled its disk during a store outage | 153 of `FULL_DISKS` | Superseded segments are not retained |
 | After a restore, uploads that had been skipped since the snapshot became a placeholder for a missing object | 3,998 of `RESTORE` | In the offsets topic, such a hole becomes a gap |
 | A returning disk deleted offset commits inside a gap, because a checkpoint after the recovery had superseded them | 860 of `LATE_DISKS` | Open segments are retained. Not fixed: `LocalEviction` deletes the closed ones first |
-| `quarantine/` and `retained/` do not count against `local.capacity.bytes` | 3 of 600 `FULL_DISKS` | Not fixed |
+| `quarantine/` and `retained/` do not count against `local.capacity.bytes` | 299, 313, 574 and 599 of 600 `FULL_DISKS` | Not fixed |
+| A broker on a nearly full file system cannot start if it must create new WALs, since it writes them before it frees the old ones | 79 of `FULL_DISKS` | Not fixed |
 
 The first two were at first proposed as documented limits, and for some commits the simulator ended such seeds early and counted them. Both reuse
 offsets, so they are failures.
