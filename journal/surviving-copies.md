@@ -24,9 +24,11 @@ one more epoch in which nobody leads: acknowledged records would be dropped in t
 leader now commits nothing until the controller has recorded its epochs. That commit runs in parallel with the sync of the marker, and a quorum was needed for the
 election a moment earlier anyway. Its effect on the failover time is not measured.
 
-After a restore the epochs since the snapshot are unknown, and a lone disk cannot tell whether all brokers died together or it died first. The recovery then keeps
-the log up to its stored high watermark and retains the rest. An idle shard writes that watermark to its WAL after 20 to 40 ms. With a kill right after the last
-acknowledgement, 944 of 1,000 records stayed at their offsets.
+After a restore the epochs since the snapshot are unknown, and a lone disk cannot tell whether all brokers died together or it died first. The first version always cut
+the log at its stored high watermark, which an idle shard writes to its WAL after 20 to 40 ms. With a kill of all brokers right after the last acknowledgement, only 944 of
+1,000 records stayed at their offsets: the common case paid for the rare one. A proof would need a second sync before each acknowledgement, or the store in every election.
+So the log is cut unasked only if another disk shows a later epoch. Otherwise the command names the offsets in doubt, and the operator, who knows the order of the failures,
+decides with `--proven-only`. The simulated operator adds it exactly when a disk holds a replaced record; in every other seed no record with a copy may be skipped.
 
 ## Directories that return
 

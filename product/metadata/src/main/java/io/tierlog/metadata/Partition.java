@@ -1,4 +1,12 @@
 package io.tierlog.metadata;
 
 /** The metadata of one partition. An unchanged part keeps its object identity from one image to the next. */
-public record Partition(PartitionState state, RemoteLog remoteLog) {}
+public record Partition(PartitionState state, RemoteLog remoteLog) {
+    /**
+     * Returns the offset below which a log that ends in {@code lastEpoch} needs no record. Later records supersede only what
+     * their writer had read, which excludes a log from before a recovery.
+     */
+    public long findObsoleteEndOffset(int lastEpoch) {
+        return lastEpoch < state.resetEpoch() ? remoteLog.logStartOffset() : remoteLog.getObsoleteEndOffset();
+    }
+}

@@ -109,6 +109,7 @@ final class TieringFixture {
                     controller.image.getBroker(1).brokerEpoch(),
                     log.getSyncedPosition(),
                     log.getEndOffset(),
+                    log.getEndOffset(),
                     false));
         }
         startLeading();

@@ -53,6 +53,12 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
                                         + copies.copies().getFirst().brokerId()
                                 : "what the bucket holds",
                         gapStartOffset));
+        copies.copies().stream()
+                .limit(1)
+                .filter(copy -> copy.provenEndOffset() < copy.recoverableEndOffset())
+                .forEach(copy -> lines.add(
+                        "The restore lost the elections after its snapshot. If broker %d stopped before the other replicas, a later leader may have replaced its offsets %d to %d: then add --proven-only, which keeps them for 'partition export' instead"
+                                .formatted(copy.brokerId(), copy.provenEndOffset(), copy.recoverableEndOffset() - 1)));
         if (copies.committedEndOffset() > gapStartOffset) {
             lines.add("At least the offsets %d to %d were committed, and no running broker can serve them"
                     .formatted(gapStartOffset, copies.committedEndOffset() - 1));

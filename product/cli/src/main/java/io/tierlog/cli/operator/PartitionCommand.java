@@ -72,6 +72,13 @@ public final class PartitionCommand {
                         "Confirm that these unreachable brokers are stopped. One that is only cut off keeps acknowledging writes that no consumer receives.")
         List<Integer> abandonedBrokerIds = new ArrayList<>();
 
+        @Option(
+                names = "--proven-only",
+                order = 5,
+                description =
+                        "After a restore, keep a log only up to the high watermark on its disk. Use it if that broker stopped before the other replicas.")
+        boolean provenOnly;
+
         private record Result(String topic, int partition, long gapStartOffset, long gapEndOffset) {
             String formatText() {
                 return "Partition %s-%d skips the offsets from %d to %d and continues at offset %d"
@@ -141,8 +148,8 @@ public final class PartitionCommand {
 
         private Result recoverPartition(OperatorClient client, TopicPartition partition)
                 throws IOException, InterruptedException {
-            var request =
-                    new OperatorRequest.RecoverPartition(partition.topic(), partition.partition(), abandonedBrokerIds);
+            var request = new OperatorRequest.RecoverPartition(
+                    partition.topic(), partition.partition(), abandonedBrokerIds, provenOnly);
             OffsetRange gap;
             try {
                 gap = client.sendRequest(request);

@@ -186,7 +186,8 @@ public final class EntryBuilder {
                 return allocateProducerIds();
             }
             case ControllerRequest.RecoverPartition recover -> {
-                return recovery.recoverPartition(recover.partitionId(), recover.abandonedBrokerIds());
+                return recovery.recoverPartition(
+                        recover.partitionId(), recover.abandonedBrokerIds(), recover.provenOnly());
             }
             case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
             case ControllerRequest.DescribeCopies describe -> {

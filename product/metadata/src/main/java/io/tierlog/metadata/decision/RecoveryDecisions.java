@@ -2,6 +2,7 @@ package io.tierlog.metadata.decision;
 
 import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -13,9 +14,9 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.TailRecovery;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.metadata.rpc.PartitionCopies.LogCopy;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -51,10 +52,12 @@ final class RecoveryDecisions {
         long remoteEndOffset = partition.remoteLog().endOffset();
         long committedEndOffset =
                 Math.max(remoteEndOffset, checks.getCommittedLog(partitionId).endOffset());
+        int lastEpoch = entry.listReports(partitionId).stream()
+                .mapToInt(report -> report.position().epoch())
+                .max()
+                .orElse(LogPosition.NO_EPOCH);
         List<LogCopy> copies = entry.listReports(partitionId).stream()
-                .map(report -> new LogCopy(
-                        report.brokerId(), report.position(), Math.max(remoteEndOffset, report.recoverableEndOffset())))
-                .sorted(Comparator.comparingLong(LogCopy::recoverableEndOffset).reversed())
+                .map(report -> describeLog(report, remoteEndOffset, lastEpoch))
                 .toList();
         List<Integer> runningReplicas = entry.filterActiveBrokers(state.replicas());
         return new PartitionCopies(
@@ -67,13 +70,25 @@ final class RecoveryDecisions {
                 removeIds(state.replicas(), runningReplicas));
     }
 
-    OffsetRange recoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds) {
+    /** A log that lacks the {@code lastEpoch} of another one is known to have missed a leader, so only its proven records count. */
+    private static LogCopy describeLog(ControllerRequest.ReportLog report, long remoteEndOffset, int lastEpoch) {
+        long endOffset = Math.max(remoteEndOffset, report.recoverableEndOffset());
+        long provenEndOffset = Math.clamp(report.provenEndOffset(), remoteEndOffset, endOffset);
+        return new LogCopy(
+                report.brokerId(),
+                report.position(),
+                report.position().epoch() < lastEpoch ? provenEndOffset : endOffset,
+                provenEndOffset);
+    }
+
+    OffsetRange recoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds, boolean provenOnly) {
         Partition partition = entry.requirePartition(partitionId);
         UnpublishedGap unpublishedGap = entry.getImage().unpublishedGaps().get(partitionId);
         if (unpublishedGap != null) {
             return unpublishedGap.offsets();
         }
-        PartitionCopies copies = describeCopies(partitionId);
+        PartitionCopies copies =
+                provenOnly ? describeCopies(partitionId).withoutUnprovenRecords() : describeCopies(partitionId);
         requireLostTail(partitionId, partition.state(), copies);
         requireConfirmation(partitionId, abandonedBrokerIds);
         RemoteLog log = partition.remoteLog();

@@ -58,8 +58,8 @@ public sealed interface ControllerRequest<R> {
      * following. Reports are input to an election and are not stored; the replica repeats them while the state lasts.
      * A broker also reports a log that the assignment does not give it.
      *
-     * @param recoverableEndOffset the exclusive end of the intact records that continue the remote chain and cannot
-     *     have been replaced by a later leader
+     * @param recoverableEndOffset the exclusive end of the intact records that continue the remote chain
+     * @param provenEndOffset the offset from which a leader that a restore has no record of may have replaced them
      * @param damaged a segment above the remote end offset is damaged
      */
     record ReportLog(
@@ -69,6 +69,7 @@ public sealed interface ControllerRequest<R> {
             long brokerEpoch,
             LogPosition position,
             long recoverableEndOffset,
+            long provenEndOffset,
             boolean damaged)
             implements ControllerRequest<Done> {}
 
@@ -190,12 +191,14 @@ public sealed interface ControllerRequest<R> {
      * longest reported log is uploaded first, and until then a repetition chooses again. The election follows once a
      * snapshot with the gap is in the bucket; until then, a repetition returns the same gap.
      * It is refused unless every broker is active or among {@code abandonedBrokerIds}.
+     *
+     * @param provenOnly whether each log is cut at its {@link ReportLog#provenEndOffset}
      */
-    record RecoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds)
+    record RecoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds, boolean provenOnly)
             implements ControllerRequest<OffsetRange> {
         /** Creates a request that excludes no broker. */
         public RecoverPartition(PartitionId partitionId) {
-            this(partitionId, List.of());
+            this(partitionId, List.of(), false);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tierlog.metadata.rpc;
 
 import io.tierlog.common.LogPosition;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -20,7 +21,28 @@ public record PartitionCopies(
         List<Integer> pendingBrokerIds,
         List<Integer> unreachableBrokerIds) {
     /** One broker's log; see {@link ControllerRequest.ReportLog}. */
-    public record LogCopy(int brokerId, LogPosition position, long recoverableEndOffset) {}
+    public record LogCopy(int brokerId, LogPosition position, long recoverableEndOffset, long provenEndOffset) {}
+
+    /** Orders the copies by length. */
+    public PartitionCopies {
+        copies = copies.stream()
+                .sorted(Comparator.comparingLong(LogCopy::recoverableEndOffset).reversed())
+                .toList();
+    }
+
+    /** Returns the copies without the records that a later leader may have replaced. */
+    public PartitionCopies withoutUnprovenRecords() {
+        return new PartitionCopies(
+                remoteEndOffset,
+                objectEndOffset,
+                committedEndOffset,
+                copies.stream()
+                        .map(copy -> new LogCopy(
+                                copy.brokerId(), copy.position(), copy.provenEndOffset(), copy.provenEndOffset()))
+                        .toList(),
+                pendingBrokerIds,
+                unreachableBrokerIds);
+    }
 
     /** Returns the offset up to which the remote chain and the kept log are contiguous. */
     public long getRecoverableEndOffset() {

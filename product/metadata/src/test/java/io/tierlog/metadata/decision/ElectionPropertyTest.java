@@ -215,7 +215,7 @@ class ElectionPropertyTest {
                 reportLog(brokerId);
             }
             sendOptionalRequest(new RecoverPartition(
-                            partition, List.copyOf(cluster.image.brokers().keySet())))
+                            partition, List.copyOf(cluster.image.brokers().keySet()), false))
                     .ifPresent(gap -> {
                         if (getState().recovery() != null) {
                             uploadRecoveredLog(getLog(getState().leaderId()));

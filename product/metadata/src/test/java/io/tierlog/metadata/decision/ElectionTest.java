@@ -101,11 +101,11 @@ class ElectionTest {
         assertRefused(
                 Errors.FENCED_LEADER_EPOCH,
                 () -> cluster.sendRequest(
-                        new ReportLog(partition, 0, 2, cluster.getBrokerEpoch(2), LogPosition.EMPTY, 0, false)));
+                        new ReportLog(partition, 0, 2, cluster.getBrokerEpoch(2), LogPosition.EMPTY, 0, 0, false)));
         assertRefused(
                 Errors.STALE_BROKER_EPOCH,
                 () -> cluster.sendRequest(
-                        new ReportLog(partition, getState().leaderEpoch(), 2, 1, LogPosition.EMPTY, 0, false)));
+                        new ReportLog(partition, getState().leaderEpoch(), 2, 1, LogPosition.EMPTY, 0, 0, false)));
     }
 
     @Test

@@ -190,7 +190,7 @@ class SurvivingCopiesTest {
 
     private OffsetRange recoverPartition() {
         return cluster.sendRequest(new ControllerRequest.RecoverPartition(
-                partition, List.copyOf(cluster.image.brokers().keySet())));
+                partition, List.copyOf(cluster.image.brokers().keySet()), false));
     }
 
     private void restoreSnapshot(MetadataImage snapshot, Map<PartitionId, List<RemoteSegment>> foundSegments) {

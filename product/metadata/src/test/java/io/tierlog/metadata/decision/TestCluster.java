@@ -194,6 +194,7 @@ final class TestCluster {
                 getBrokerEpoch(brokerId),
                 new LogPosition(epoch, endOffset),
                 endOffset,
+                endOffset,
                 false));
     }
 

@@ -27,7 +27,8 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
                 brokerId,
                 brokerEpoch,
                 new LogPosition(log.getLastEpoch(), log.getEndOffset()),
-                Math.min(findContinuationEndOffset(), findProvenEndOffset()),
+                findContinuationEndOffset(),
+                findProvenEndOffset(),
                 log.getSegments().stream()
                         .anyMatch(segment -> segment.isDamaged() && segment.getEndOffset() > remoteEndOffset));
     }
@@ -38,9 +39,8 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
      */
     List<LocalSegment> listIrreplaceableSegments() {
         RemoteLog remoteLog = partition.remoteLog();
-        // Later records supersede only what their writer had read, which excludes a log from before a recovery.
         boolean precedesRecovery = log.getLastEpoch() < partition.state().resetEpoch();
-        long startOffset = precedesRecovery ? remoteLog.logStartOffset() : remoteLog.getObsoleteEndOffset();
+        long startOffset = partition.findObsoleteEndOffset(log.getLastEpoch());
         List<OffsetRange> gaps = new ArrayList<>(precedesRecovery ? remoteLog.gaps() : remoteLog.listLostRanges());
         TailRecovery recovery = partition.state().recovery();
         if (recovery != null) {

@@ -114,7 +114,9 @@ public final class OperatorHandler {
                         recover.topic(),
                         recover.partitionIndex(),
                         partitionId -> new ControllerRequest.RecoverPartition(
-                                partitionId, Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of())));
+                                partitionId,
+                                Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of()),
+                                Boolean.TRUE.equals(recover.provenOnly())));
             case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };

@@ -74,11 +74,13 @@ public sealed interface OperatorRequest<R> {
 
     /** Resumes a read-only partition after its longest surviving log, and returns the skipped offsets. Any broker answers it. */
     record RecoverPartition(
-            String topic, int partitionIndex, @Nullable List<Integer> abandonedBrokerIds)
-            implements OperatorRequest<OffsetRange> {
+            String topic,
+            int partitionIndex,
+            @Nullable List<Integer> abandonedBrokerIds,
+            @Nullable Boolean provenOnly) implements OperatorRequest<OffsetRange> {
         /** Creates a request that is refused unless every broker is active. */
         public RecoverPartition(String topic, int partitionIndex) {
-            this(topic, partitionIndex, null);
+            this(topic, partitionIndex, null, null);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tierlog.tiering.retention;
 
 import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
@@ -135,8 +136,11 @@ public final class LocalEviction {
     /** The entries of expired segments are gone, so the high watermark must prove that the segments have not diverged. */
     private void evictExpiredSegments() {
         RemoteLog remoteLog = replica.getRemoteLog();
-        long limitOffset =
-                Math.min(Math.min(remoteLog.getObsoleteEndOffset(), remoteLog.endOffset()), log.getHighWatermark());
+        Partition partition = replica.getImage().getPartition(replica.getPartitionId());
+        long obsoleteEndOffset = partition == null
+                ? remoteLog.logStartOffset()
+                : Math.min(remoteLog.getObsoleteEndOffset(), partition.findObsoleteEndOffset(log.getLastEpoch()));
+        long limitOffset = Math.min(Math.min(obsoleteEndOffset, remoteLog.endOffset()), log.getHighWatermark());
         while (!log.getSegments().isEmpty()) {
             LocalSegment segment = log.getSegments().getFirst();
             boolean complete = segment.isClosed() || segment.getEndOffset() == remoteLog.endOffset();

@@ -42,6 +42,9 @@ public final class SurvivalCheck {
     private final Map<Integer, SimulatedDisk.Snapshot> detachedDisks = new LinkedHashMap<>();
     /** The partitions whose recovery the operator has confirmed without some replicas. */
     private final Set<PartitionId> confirmedPartitions = new HashSet<>();
+    /** The partitions that the operator has recovered with {@code --proven-only}. */
+    private final Set<PartitionId> provenOnlyPartitions = new HashSet<>();
+
     /** The offsets inside gaps whose records had a copy when the gap was recorded. */
     private final Map<PartitionId, List<OffsetRange>> skippedCopies = new LinkedHashMap<>();
 
@@ -86,6 +89,26 @@ public final class SurvivalCheck {
         confirmedPartitions.add(partitionId);
     }
 
+    /**
+     * Returns whether the operator must add {@code --proven-only}: after a restore, a disk has a record that a later leader
+     * has replaced. Only then may the next gap skip unproven records.
+     */
+    public boolean requireProvenRecovery(PartitionId partitionId) {
+        CommitHistory commits = getCommits(partitionId);
+        boolean isRequired = cluster.getImage().restoreState() != null
+                && cluster.getBrokers().stream()
+                        .flatMap(broker -> StoredRecords.readLogs(
+                                broker.getNode().getDisk().takeSnapshot())
+                                .stream())
+                        .anyMatch(stored -> stored.partitionId().equals(partitionId)
+                                && stored.offset() < commits.getEndOffset()
+                                && !commits.isCommitted(stored.offset(), stored.epoch()));
+        if (isRequired) {
+            provenOnlyPartitions.add(partitionId);
+        }
+        return isRequired;
+    }
+
     /** Returns a number that increases whenever committed records of the partition may have become unreadable. */
     public int getLossCount(PartitionId partitionId) {
         return lossCounts.getOrDefault(partitionId, 0);
@@ -95,15 +118,16 @@ public final class SurvivalCheck {
      * Checks the gaps that one recovery has just recorded, in offset order; it keeps the objects between them.
      *
      * @param unprovenOffset from where on the metadata cannot show whether a later epoch has replaced a surviving log's
-     *     records. Unless their copy proves them, they may be kept like the records of an unreachable replica
+     *     records. With {@code --proven-only}, those that their copy does not prove are kept like the records of an unreachable replica
      */
     public void checkGaps(PartitionId partitionId, List<OffsetRange> gaps, long unprovenOffset) {
         CommitHistory commits = getCommits(partitionId);
         long survivingEndOffset = getSurvivingEndOffset(partitionId);
-        long requiredEndOffset = confirmedPartitions.remove(partitionId)
-                ? 0
-                : Math.min(
-                        survivingEndOffset, Math.max(unprovenOffset, provenEndOffsets.getOrDefault(partitionId, 0L)));
+        long provenEndOffset = provenOnlyPartitions.remove(partitionId)
+                ? Math.max(unprovenOffset, provenEndOffsets.getOrDefault(partitionId, 0L))
+                : Long.MAX_VALUE;
+        long requiredEndOffset =
+                confirmedPartitions.remove(partitionId) ? 0 : Math.min(survivingEndOffset, provenEndOffset);
         for (OffsetRange gap : gaps) {
             // After a restore, a gap may begin with records that were deleted or superseded, and so never uploaded.
             long startOffset = commits.skipObsoleteOffsets(gap.startOffset());

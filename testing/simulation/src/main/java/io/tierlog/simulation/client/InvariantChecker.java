@@ -38,8 +38,6 @@ public final class InvariantChecker {
         private final PartitionHistory history;
         private final CommitHistory commits = new CommitHistory();
         private long checkedOffset;
-        /** Whether the partition has had no writable leader since a restore. */
-        private boolean restored;
 
         private @Nullable Partition partition;
         private @Nullable TopicConfig config;
@@ -106,7 +104,6 @@ public final class InvariantChecker {
     public void acceptRestore() {
         for (Observation observation : observations.values()) {
             observation.partition = null;
-            observation.restored = true;
             observation.history.resetEarliestOffset();
         }
     }
@@ -155,9 +152,6 @@ public final class InvariantChecker {
             if (partition != previous) {
                 observation.commits.observeRemoteLog(partition.remoteLog());
                 recordGaps(observation, partition.remoteLog());
-                if (partition.state().hasWritableLeader()) {
-                    observation.restored = false;
-                }
             }
             if (partition != previous || observation.commits.getEndOffset() != observation.checkedOffset) {
                 checkDurability(observation, partition);
@@ -198,9 +192,7 @@ public final class InvariantChecker {
             survivalCheck.checkGaps(
                     partitionId,
                     lostRanges,
-                    observation.restored
-                            ? checkedImage.getCommittedLog(partitionId).endOffset()
-                            : Long.MAX_VALUE);
+                    checkedImage.getCommittedLog(partitionId).endOffset());
             lostRanges.forEach(observation.history::addGap);
         }
         newGaps.forEach(observation.commits::addGap);

@@ -40,7 +40,8 @@ public final class Operator {
                         partitionId,
                         withoutUnreachableReplicas
                                 ? List.copyOf(cluster.getImage().brokers().keySet())
-                                : List.of()))
+                                : List.of(),
+                        checker.getSurvivalCheck().requireProvenRecovery(partitionId)))
                 .whenComplete((result, failure) ->
                         LOG.info("The recovery gave {}", failure == null ? result : failure.toString()));
     }

@@ -253,6 +253,7 @@ class BucketJobsTest {
                 cluster.brokers.get(1).brokerEpoch,
                 LogPosition.EMPTY,
                 0,
+                0,
                 false));
         OffsetRange gap = cluster.sendRequest(new ControllerRequest.RecoverPartition(partitionId));
         simulation.runFor(Duration.ofSeconds(30));
