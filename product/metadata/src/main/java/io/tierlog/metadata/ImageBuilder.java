@@ -108,6 +108,11 @@ final class ImageBuilder {
             }
             case MetadataRecord.OffsetsReserved reserved ->
                 changeRemoteLog(reserved.partitionId(), log -> log.reserveOffsets(reserved.endOffset()));
+            case MetadataRecord.SegmentsReplaced replaced ->
+                changeRemoteLog(
+                        replaced.partitionId(), log -> log.replaceSegments(replaced.segment(), replaced.page()));
+            case MetadataRecord.CompactionCompleted completed ->
+                changeRemoteLog(completed.partitionId(), log -> log.completeCompaction(completed));
             case MetadataRecord.PageCommitted committed ->
                 changeRemoteLog(
                         committed.partitionId(), log -> log.commitPage(committed.page(), committed.replacesLastPage()));
@@ -157,7 +162,7 @@ final class ImageBuilder {
 
     private void addPartitions(Topic topic, List<PartitionState> states, long reservedEndOffset) {
         RemoteLog remoteLog = new RemoteLog(
-                0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0, reservedEndOffset);
+                0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0, reservedEndOffset, null);
         List<Partition> partitions =
                 states.stream().map(state -> new Partition(state, remoteLog)).toList();
         setPartitions(

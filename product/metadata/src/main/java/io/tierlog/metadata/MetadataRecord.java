@@ -88,6 +88,20 @@ public sealed interface MetadataRecord {
     /** Sets {@link RemoteLog#supersededOffset}. */
     record RecordsSuperseded(PartitionId partitionId, long supersededOffset) implements MetadataRecord {}
 
+    /**
+     * Replaces the entries in the range of the compacted {@code segment}, and queues their objects for deletion. If the
+     * range starts in a page, {@code page} lists the segment and replaces that page.
+     */
+    record SegmentsReplaced(
+            PartitionId partitionId,
+            RemoteSegment segment,
+            @Nullable PageReference page) implements MetadataRecord {}
+
+    /** Ends a compaction pass; see {@link CompactionState}. No tombstone remains below {@code expiredEndOffset}. */
+    record CompactionCompleted(
+            PartitionId partitionId, long cleanEndOffset, long expiredEndOffset, boolean hasNewTombstones, long timeMs)
+            implements MetadataRecord {}
+
     record GapPublished(PartitionId partitionId) implements MetadataRecord {}
 
     /** The latest report of one partition's leader. */

@@ -7,6 +7,8 @@ public record OpenUpload(Kind kind, UUID objectId, int uploaderEpoch, long start
     /** What the object holds. */
     public enum Kind {
         SEGMENT,
-        MANIFEST_PAGE
+        MANIFEST_PAGE,
+        /** The surviving records of consecutive segments, in the format of a segment object. */
+        COMPACTED_SEGMENT
     }
 }

@@ -27,6 +27,7 @@ public record PendingDeletion(
     public enum Reason {
         EXPIRED,
         PAGE_REPLACED,
+        COMPACTED,
         TOPIC_DELETED,
         ABORTED,
         /** The repeated deletion of an aborted upload, which removes the object of a late PUT. */

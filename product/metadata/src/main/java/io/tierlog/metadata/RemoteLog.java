@@ -5,6 +5,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.AddedField;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed remote chain of one partition: {@code pages}, then {@code segments}, contiguous up to {@code endOffset}
@@ -21,6 +22,7 @@ import java.util.List;
  *     record, but the bucket keeps them until the checkpoint is uploaded. In another topic, the end of the records that
  *     were deleted after the snapshot that a restore used
  * @param reservedEndOffset the exclusive limit of the offsets that leaders may assign, or {@link #NO_RESERVATION}
+ * @param compaction null until the first compaction
  */
 public record RemoteLog(
         long logStartOffset,
@@ -32,7 +34,8 @@ public record RemoteLog(
         List<OpenUpload> openUploads,
         @AddedField List<RemoteSegment> detachedSegments,
         @AddedField long supersededOffset,
-        @AddedField long reservedEndOffset) {
+        @AddedField long reservedEndOffset,
+        @AddedField @Nullable CompactionState compaction) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 
@@ -50,7 +53,33 @@ public record RemoteLog(
             List<EpochStart> epochs,
             List<OffsetRange> gaps,
             List<OpenUpload> openUploads) {
-        this(logStartOffset, endOffset, pages, segments, epochs, gaps, openUploads, List.of(), 0, NO_RESERVATION);
+        this(logStartOffset, endOffset, pages, segments, epochs, gaps, openUploads, List.of(), 0, NO_RESERVATION, null);
+    }
+
+    /** Creates a chain that has not been compacted. */
+    public RemoteLog(
+            long logStartOffset,
+            long endOffset,
+            List<PageReference> pages,
+            List<RemoteSegment> segments,
+            List<EpochStart> epochs,
+            List<OffsetRange> gaps,
+            List<OpenUpload> openUploads,
+            List<RemoteSegment> detachedSegments,
+            long supersededOffset,
+            long reservedEndOffset) {
+        this(
+                logStartOffset,
+                endOffset,
+                pages,
+                segments,
+                epochs,
+                gaps,
+                openUploads,
+                detachedSegments,
+                supersededOffset,
+                reservedEndOffset,
+                null);
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */
@@ -63,6 +92,10 @@ public record RemoteLog(
     /** Returns the offset below which no replica needs the records, because they are deleted or superseded. */
     public long getObsoleteEndOffset() {
         return Math.max(logStartOffset, supersededOffset);
+    }
+
+    public CompactionState getCompaction() {
+        return compaction == null ? CompactionState.NONE : compaction;
     }
 
     /** Returns the gaps whose records are not superseded. */

@@ -10,9 +10,11 @@ import io.tierlog.metadata.PendingDeletion.Target;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Changes one {@link RemoteLog}. Every object that leaves it is passed to {@code deletionSink}. */
 final class RemoteLogBuilder {
@@ -27,6 +29,7 @@ final class RemoteLogBuilder {
     private List<RemoteSegment> detachedSegments;
     private long supersededOffset;
     private long reservedEndOffset;
+    private @Nullable CompactionState compaction;
 
     RemoteLogBuilder(RemoteLog log, BiConsumer<Target, Reason> deletionSink) {
         this.deletionSink = deletionSink;
@@ -40,6 +43,7 @@ final class RemoteLogBuilder {
         detachedSegments = log.detachedSegments();
         supersededOffset = log.supersededOffset();
         reservedEndOffset = log.reservedEndOffset();
+        compaction = log.compaction();
     }
 
     RemoteLog buildRemoteLog() {
@@ -53,7 +57,8 @@ final class RemoteLogBuilder {
                 openUploads,
                 removeElements(detachedSegments, segment -> segment.startOffset() < endOffset),
                 supersededOffset,
-                reservedEndOffset);
+                reservedEndOffset,
+                compaction);
     }
 
     void addDetachedSegments(List<RemoteSegment> addedSegments) {
@@ -132,6 +137,40 @@ final class RemoteLogBuilder {
                                     Math.min(expiredPageBytes, pages.getFirst().sizeBytes())));
             pages = List.copyOf(newPages);
         }
+    }
+
+    void replaceSegments(RemoteSegment segment, @Nullable PageReference page) {
+        Predicate<RemoteSegment> isReplaced =
+                known -> known.startOffset() >= segment.startOffset() && known.endOffset() <= segment.endOffset();
+        segments.stream()
+                .filter(isReplaced)
+                .forEach(known -> deletionSink.accept(new SingleObject(known.toUpload()), Reason.COMPACTED));
+        segments = removeElements(segments, isReplaced);
+        openUploads = removeElements(openUploads, segment.toUpload()::equals);
+        if (page == null) {
+            segments = Stream.concat(segments.stream(), Stream.of(segment))
+                    .sorted(Comparator.comparingLong(RemoteSegment::startOffset))
+                    .toList();
+        } else {
+            PageReference replacedPage = pages.stream()
+                    .filter(known -> known.startOffset() == page.startOffset())
+                    .findFirst()
+                    .orElseThrow();
+            deletionSink.accept(
+                    new PageEntries(replacedPage, segment.startOffset(), segment.endOffset()), Reason.COMPACTED);
+            deletionSink.accept(new SingleObject(replacedPage.toUpload()), Reason.COMPACTED);
+            pages = pages.stream()
+                    .map(known -> known.equals(replacedPage) ? page : known)
+                    .toList();
+            openUploads = removeElements(openUploads, page.toUpload()::equals);
+        }
+        compaction =
+                Objects.requireNonNullElse(compaction, CompactionState.NONE).withReplacement(segment);
+    }
+
+    void completeCompaction(MetadataRecord.CompactionCompleted pass) {
+        compaction =
+                Objects.requireNonNullElse(compaction, CompactionState.NONE).withCompletedPass(pass);
     }
 
     void recordGap(OffsetRange gap) {

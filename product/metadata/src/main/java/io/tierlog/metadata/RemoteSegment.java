@@ -1,16 +1,18 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.RecordBatches;
 import java.util.UUID;
 
 /**
  * One committed segment object.
  *
  * @param uploaderEpoch the leader epoch in which it was uploaded; part of the object key
- * @param dataEpoch the leader epoch of its batches
+ * @param dataEpoch the leader epoch of its batches, or {@link #COMPACTED_EPOCH}
  * @param sizeBytes the size of its batches as produced
  * @param checksum the checksum of its batches, equal on every replica
  * @param footerSizeBytes the size of the index at the end of the object, so that one GET reads it
- * @param commitTimeMs the cluster time of the commit, from which retention measures age; set by the controller
+ * @param commitTimeMs the cluster time of the commit, from which retention measures age; set by the controller. A
+ *     compacted object has that of the last entry that it replaces
  */
 public record RemoteSegment(
         UUID segmentId,
@@ -24,6 +26,18 @@ public record RemoteSegment(
         long objectSizeBytes,
         int footerSizeBytes,
         long commitTimeMs) {
+    /** The {@code dataEpoch} that identifies a compacted object, whose batches may have several epochs. */
+    public static final int COMPACTED_EPOCH = RecordBatches.ANY_EPOCH;
+
+    /** Returns the kind of a segment object with {@code dataEpoch}. */
+    public static OpenUpload.Kind selectKind(int dataEpoch) {
+        return dataEpoch == COMPACTED_EPOCH ? OpenUpload.Kind.COMPACTED_SEGMENT : OpenUpload.Kind.SEGMENT;
+    }
+
+    public boolean isCompacted() {
+        return dataEpoch == COMPACTED_EPOCH;
+    }
+
     /**
      * Returns the entry of an object that is missing or whose footer is unreadable. It keeps the offsets from the start of
      * {@code object} up to {@code endOffset} in the chain, so that reads of them wait and are not skipped: its footer of one
@@ -51,7 +65,7 @@ public record RemoteSegment(
 
     /** Returns the fields that determine the object's key. */
     public OpenUpload toUpload() {
-        return new OpenUpload(OpenUpload.Kind.SEGMENT, segmentId, uploaderEpoch, startOffset);
+        return new OpenUpload(selectKind(dataEpoch), segmentId, uploaderEpoch, startOffset);
     }
 
     public RemoteSegment withCommitTime(long timeMs) {

@@ -1,14 +1,19 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.AddedField;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The validated settings of one topic. A retention limit of -1 means unlimited; Kafka's -2 for a local limit is already
  * resolved.
  *
  * @param explicitSettings the settings that a user set, as text
+ * @param compaction null unless {@code cleanup.policy} includes {@code compact}. Without {@code delete} in it, the total
+ *     retention limits are -1
+ * @param compression null for {@code compression.type=producer}
  */
 public record TopicConfig(
         SortedMap<String, String> explicitSettings,
@@ -23,7 +28,9 @@ public record TopicConfig(
         int maxMessageBytes,
         boolean useLogAppendTime,
         long timestampBeforeMaxMs,
-        long timestampAfterMaxMs) {
+        long timestampAfterMaxMs,
+        @AddedField @Nullable CompactionConfig compaction,
+        @AddedField @Nullable CompressionConfig compression) {
     /** The upper limit of {@code max.message.bytes}: the largest batch that a broker stores. */
     public static final int MAX_MESSAGE_BYTES_LIMIT = 16 << 20;
 

@@ -137,7 +137,9 @@ final class TopicSettings {
                 (int) getNumber("max.message.bytes"),
                 getValue("message.timestamp.type").equalsIgnoreCase(LOG_APPEND_TIME),
                 getNumber("message.timestamp.before.max.ms"),
-                getNumber("message.timestamp.after.max.ms"));
+                getNumber("message.timestamp.after.max.ms"),
+                null,
+                null);
     }
 
     private long getTotalLimit(String name) {

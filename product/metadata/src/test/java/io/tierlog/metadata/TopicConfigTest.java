@@ -31,7 +31,9 @@ class TopicConfigTest {
                         1_048_588,
                         false,
                         Long.MAX_VALUE,
-                        Long.MAX_VALUE));
+                        Long.MAX_VALUE,
+                        null,
+                        null));
     }
 
     @Test

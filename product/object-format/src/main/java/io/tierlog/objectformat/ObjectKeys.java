@@ -10,17 +10,18 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of segment objects and manifest pages: {@code
- * data/<clusterId>/<hash>/<topicId>_<partition>_<startOffset>_<uploaderEpoch>_<objectId>.<segment|page>}. The hash
+ * data/<clusterId>/<hash>/<topicId>_<partition>_<startOffset>_<uploaderEpoch>_<objectId>.<segment|page|compacted>}. The hash
  * spreads requests over 256 prefixes, and the high bits of the uploader's epoch are the generation.
  */
 public final class ObjectKeys {
     private static final String ID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
     private static final Pattern KEY_PATTERN = Pattern.compile("data/" + ID_PATTERN + "/[0-9a-f]{2}/" + ID_PATTERN
-            + "_(\\d{1,10})_(\\d{19})_(\\d{1,10})_" + ID_PATTERN + "\\.(segment|page)");
+            + "_(\\d{1,10})_(\\d{19})_(\\d{1,10})_" + ID_PATTERN + "\\.(segment|page|compacted)");
 
     /** The fields of a key. */
     public record ParsedKey(UUID clusterId, PartitionId partitionId, OpenUpload upload) {}
@@ -50,15 +51,11 @@ public final class ObjectKeys {
                 upload.startOffset(),
                 upload.uploaderEpoch(),
                 upload.objectId(),
-                upload.kind() == OpenUpload.Kind.SEGMENT ? "segment" : "page");
+                formatSuffix(upload.kind()));
     }
 
     public static String formatSegmentKey(UUID clusterId, PartitionId partitionId, RemoteSegment segment) {
-        return formatKey(
-                clusterId,
-                partitionId,
-                new OpenUpload(
-                        OpenUpload.Kind.SEGMENT, segment.segmentId(), segment.uploaderEpoch(), segment.startOffset()));
+        return formatKey(clusterId, partitionId, segment.toUpload());
     }
 
     public static String formatPageKey(UUID clusterId, PartitionId partitionId, PageReference page) {
@@ -79,9 +76,7 @@ public final class ObjectKeys {
                     UUID.fromString(matcher.group(1)),
                     new PartitionId(UUID.fromString(matcher.group(2)), Integer.parseInt(matcher.group(3))),
                     new OpenUpload(
-                            matcher.group(7).equals("segment")
-                                    ? OpenUpload.Kind.SEGMENT
-                                    : OpenUpload.Kind.MANIFEST_PAGE,
+                            parseSuffix(matcher.group(7)),
                             UUID.fromString(matcher.group(6)),
                             Integer.parseInt(matcher.group(5)),
                             Long.parseLong(matcher.group(4))));
@@ -92,5 +87,20 @@ public final class ObjectKeys {
         } catch (NumberFormatException e) {
             return null;
         }
+    }
+
+    private static String formatSuffix(OpenUpload.Kind kind) {
+        return switch (kind) {
+            case SEGMENT -> "segment";
+            case MANIFEST_PAGE -> "page";
+            case COMPACTED_SEGMENT -> "compacted";
+        };
+    }
+
+    private static OpenUpload.Kind parseSuffix(String suffix) {
+        return Stream.of(OpenUpload.Kind.values())
+                .filter(kind -> formatSuffix(kind).equals(suffix))
+                .findFirst()
+                .orElseThrow();
     }
 }

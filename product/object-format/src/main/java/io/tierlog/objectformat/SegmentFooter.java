@@ -39,12 +39,20 @@ public record SegmentFooter(
 
     /** The fields that determine the key of a segment object. */
     public record Identity(
-            UUID clusterId, PartitionId partitionId, UUID segmentId, int uploaderEpoch, long startOffset) {
+            UUID clusterId,
+            PartitionId partitionId,
+            UUID segmentId,
+            int uploaderEpoch,
+            long startOffset,
+            OpenUpload.Kind kind) {
+        /** Creates the identity of an object that is not compacted. */
+        public Identity(UUID clusterId, PartitionId partitionId, UUID segmentId, int uploaderEpoch, long startOffset) {
+            this(clusterId, partitionId, segmentId, uploaderEpoch, startOffset, OpenUpload.Kind.SEGMENT);
+        }
+
         public String formatKey() {
             return ObjectKeys.formatKey(
-                    clusterId,
-                    partitionId,
-                    new OpenUpload(OpenUpload.Kind.SEGMENT, segmentId, uploaderEpoch, startOffset));
+                    clusterId, partitionId, new OpenUpload(kind, segmentId, uploaderEpoch, startOffset));
         }
     }
 
@@ -152,7 +160,8 @@ public record SegmentFooter(
                 new PartitionId(IdCodec.readId(payload), payload.getInt()),
                 IdCodec.readId(payload),
                 payload.getInt(),
-                payload.getLong());
+                payload.getLong(),
+                RemoteSegment.selectKind(/* dataEpoch= */ payload.getInt(payload.position())));
         Fields.checkEqual(key, "identity", identity.formatKey(), key);
         int dataEpoch = payload.getInt();
         long checksum = payload.getLong();

@@ -291,6 +291,8 @@ final class SnapshotPublisher {
                     MetadataRecord.UploadAborted _,
                     MetadataRecord.SegmentCommitted _,
                     MetadataRecord.PageCommitted _,
+                    MetadataRecord.SegmentsReplaced _,
+                    MetadataRecord.CompactionCompleted _,
                     MetadataRecord.GapPublished _,
                     MetadataRecord.OffsetsReserved _,
                     MetadataRecord.CommittedLogsAdvanced _,

@@ -70,6 +70,7 @@ public final class EntryBuilder {
         requireFormat();
         if (request instanceof ControllerRequest.AdvanceLogStart
                 || request instanceof ControllerRequest.ExpireSegments
+                || request instanceof ControllerRequest.ReplaceSegments
                 || request instanceof ControllerRequest.DeleteTopic) {
             requireDeletionCapacity();
         }
@@ -211,14 +212,19 @@ public final class EntryBuilder {
                 elections.resignLeadership(resign.partitionId(), resign.leaderEpoch());
             case ControllerRequest.ReportLog report -> elections.reportLog(report);
             case ControllerRequest.ElectPreferredLeader elect -> elections.electPreferredLeader(elect.partitionId());
-            case ControllerRequest.BeginUpload begin -> uploads.beginUpload(begin.partitionId(), begin.upload());
+            case ControllerRequest.BeginUpload begin ->
+                uploads.beginUpload(begin.partitionId(), begin.upload(), begin.replacementCount());
+            case ControllerRequest.ReplaceSegments replace -> new CompactionDecisions(entry).replaceSegments(replace);
+            case ControllerRequest.CompleteCompaction complete ->
+                new CompactionDecisions(entry).completeCompaction(complete);
             case ControllerRequest.AbortUpload abort -> uploads.abortUpload(abort.partitionId(), abort.objectId());
             case ControllerRequest.CommitSegment commit -> {
                 uploads.commitSegment(commit.partitionId(), commit.segment());
                 recovery.completeUpload(commit.partitionId());
             }
             case ControllerRequest.CommitPage commit ->
-                uploads.commitPage(commit.partitionId(), commit.page(), commit.replacedPageId());
+                uploads.commitPage(
+                        commit.partitionId(), commit.page(), commit.replacedPageId(), commit.replacementCount());
             case ControllerRequest.AdvanceLogStart advance -> uploads.advanceLogStart(advance);
             case ControllerRequest.ExpireSegments expiry -> {
                 RetentionCheck.requireExpired(entry, expiry);

@@ -105,7 +105,11 @@ public final class Restoration {
                         log.segments(),
                         log.epochs(),
                         log.gaps(),
-                        List.of()));
+                        List.of(),
+                        List.of(),
+                        0,
+                        RemoteLog.NO_RESERVATION,
+                        log.compaction()));
     }
 
     /**

@@ -29,7 +29,7 @@ final class UploadDecisions {
         this.entry = entry;
     }
 
-    void beginUpload(PartitionId partitionId, OpenUpload upload) {
+    void beginUpload(PartitionId partitionId, OpenUpload upload, long replacementCount) {
         boolean isSegment = upload.kind() == OpenUpload.Kind.SEGMENT;
         RemoteLog log = (isSegment
                         ? entry.requireUploader(partitionId, upload.uploaderEpoch())
@@ -49,6 +49,10 @@ final class UploadDecisions {
                 || entry.getImage().deletionQueue().abortedObjectIds().contains(upload.objectId())) {
             throw createError(
                     "objectId=%s of partition %s has been used before".formatted(upload.objectId(), partitionId));
+        }
+        if (upload.kind() == OpenUpload.Kind.COMPACTED_SEGMENT) {
+            // The count refuses a late duplicate, whose object may be committed inside a page.
+            requireReplacementCount(partitionId, log, replacementCount);
         }
         if (isSegment && upload.startOffset() < log.endOffset()) {
             throw createError("startOffset=%d is below remoteEndOffset=%d of partition %s"
@@ -126,19 +130,21 @@ final class UploadDecisions {
     }
 
     static boolean continuesChain(RemoteLog log, RemoteSegment segment) {
-        return segment.startOffset() == log.endOffset()
+        return !segment.isCompacted()
+                && segment.startOffset() == log.endOffset()
                 && segment.endOffset() > segment.startOffset()
                 && segment.dataEpoch() >= log.getEndPosition().epoch()
                 && segment.dataEpoch() <= segment.uploaderEpoch();
     }
 
-    void commitPage(PartitionId partitionId, PageReference page, @Nullable UUID replacedPageId) {
+    void commitPage(PartitionId partitionId, PageReference page, @Nullable UUID replacedPageId, long replacementCount) {
         RemoteLog log = entry.requirePartition(partitionId).remoteLog();
         if (log.pages().stream().anyMatch(known -> known.equals(page.withExpiredBytes(known.expiredBytes())))) {
             return;
         }
         entry.requireLeaderEpoch(partitionId, page.uploaderEpoch());
         requireOpenUpload(partitionId, log, page.toUpload());
+        requireReplacementCount(partitionId, log, replacementCount);
         PageReference replacedPage = replacedPageId == null || log.pages().isEmpty()
                 ? null
                 : log.pages().getLast();
@@ -227,7 +233,14 @@ final class UploadDecisions {
                 && page.sizeBytes() == sizeBytes;
     }
 
-    private static void requireOpenUpload(PartitionId partitionId, RemoteLog log, OpenUpload upload) {
+    static void requireReplacementCount(PartitionId partitionId, RemoteLog log, long replacementCount) {
+        if (replacementCount != log.getCompaction().replacementCount()) {
+            throw createError("replacementCount=%d differs from the current replacementCount=%d of partition %s"
+                    .formatted(replacementCount, log.getCompaction().replacementCount(), partitionId));
+        }
+    }
+
+    static void requireOpenUpload(PartitionId partitionId, RemoteLog log, OpenUpload upload) {
         if (!log.openUploads().contains(upload)) {
             throw createError("%s of partition %s is not open".formatted(upload, partitionId));
         }

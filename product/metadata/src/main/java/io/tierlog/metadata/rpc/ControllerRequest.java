@@ -3,6 +3,7 @@ package io.tierlog.metadata.rpc;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.AddedField;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
@@ -86,7 +87,15 @@ public sealed interface ControllerRequest<R> {
     record DescribeCopies(PartitionId partitionId) implements ControllerRequest<PartitionCopies> {}
 
     /** Records an object before it is written. Idempotent; rejected unless {@code uploaderEpoch} is the leader epoch. */
-    record BeginUpload(PartitionId partitionId, OpenUpload upload) implements ControllerRequest<Done> {}
+    record BeginUpload(
+            PartitionId partitionId,
+            OpenUpload upload,
+            @AddedField long replacementCount) implements ControllerRequest<Done> {
+        /** Creates the request for a segment or a page. Only a compacted object needs the current {@code replacementCount}. */
+        public BeginUpload(PartitionId partitionId, OpenUpload upload) {
+            this(partitionId, upload, 0);
+        }
+    }
 
     /** Aborts an upload if it is still open. */
     record AbortUpload(PartitionId partitionId, UUID objectId) implements ControllerRequest<Done> {}
@@ -105,7 +114,37 @@ public sealed interface ControllerRequest<R> {
     record CommitPage(
             PartitionId partitionId,
             PageReference page,
-            @Nullable UUID replacedPageId) implements ControllerRequest<Done> {}
+            @Nullable UUID replacedPageId,
+            @AddedField long replacementCount)
+            implements ControllerRequest<Done> {
+        /** Creates the request for a chain in which no entry has been replaced. */
+        public CommitPage(PartitionId partitionId, PageReference page, @Nullable UUID replacedPageId) {
+            this(partitionId, page, replacedPageId, 0);
+        }
+    }
+
+    /**
+     * Commits {@link MetadataRecord.SegmentsReplaced}. Rejected unless both uploads are open, {@code replacementCount} is
+     * current, and the controller's settings and time allow the removal of the tombstones below {@code expiredEndOffset}.
+     */
+    record ReplaceSegments(
+            PartitionId partitionId,
+            RemoteSegment segment,
+            @Nullable PageReference page,
+            @Nullable UUID replacedPageId,
+            long replacementCount,
+            long expiredEndOffset)
+            implements ControllerRequest<Done> {}
+
+    /** Commits {@link MetadataRecord.CompactionCompleted}. Idempotent; it removes no record. */
+    record CompleteCompaction(
+            PartitionId partitionId,
+            int leaderEpoch,
+            long replacementCount,
+            long cleanEndOffset,
+            long expiredEndOffset,
+            boolean hasNewTombstones)
+            implements ControllerRequest<Done> {}
 
     /**
      * Raises the log start offset, for DeleteRecords or an internal topic, and queues the segments and pages wholly below it for
