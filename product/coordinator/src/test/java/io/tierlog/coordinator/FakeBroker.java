@@ -12,6 +12,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.simulatedio.Simulation;
@@ -363,7 +364,8 @@ final class FakeBroker implements CoordinatorHost {
                 image.unpublishedGaps(),
                 image.accessControl(),
                 image.committedLogs(),
-                image.restoreState());
+                image.restoreState(),
+                TailStreams.EMPTY);
         loop.execute(() -> {
             image = next;
             imageListener.run();

@@ -33,6 +33,7 @@ final class ImageBuilder {
     private AccessControl accessControl;
     private TreePMap<PartitionId, CommittedLog> committedLogs;
     private @Nullable RestoreState restoreState;
+    private TailStreams tail;
 
     ImageBuilder(MetadataImage image, MetadataPosition position, Consumer<UUID> topicListener) {
         this.topicListener = topicListener;
@@ -52,6 +53,7 @@ final class ImageBuilder {
         accessControl = image.accessControl();
         committedLogs = image.committedLogs();
         restoreState = image.restoreState();
+        tail = image.tail();
     }
 
     MetadataImage buildImage() {
@@ -71,7 +73,8 @@ final class ImageBuilder {
                 unpublishedGaps,
                 accessControl,
                 committedLogs,
-                restoreState);
+                restoreState,
+                tail);
     }
 
     void applyRecord(MetadataRecord record) {
@@ -139,6 +142,7 @@ final class ImageBuilder {
                 restoreState = Objects.requireNonNull(restoreState).withFirstStart(returned);
             case MetadataRecord.DeletionsConfirmed confirmed ->
                 confirmed.deletionIds().forEach(this::confirmDeletion);
+            case MetadataRecord.TailRecord change -> tail = tail.applyRecord(change, position.index());
             case MetadataRecord.DeletionEnabled _ -> deletionQueue = deletionQueue.withEnabled(true);
             case MetadataRecord.ScramCredentialChanged changed ->
                 accessControl = accessControl.withCredential(changed.identity(), changed.credential());
@@ -178,6 +182,7 @@ final class ImageBuilder {
             createLogBuilder(partitionId, partition).deleteAllObjects();
             unpublishedGaps = unpublishedGaps.minus(partitionId);
             committedLogs = committedLogs.minus(partitionId);
+            tail = tail.withoutPartition(partitionId);
         }
         topicListener.accept(topic.topicId());
         topics = topics.minus(topic.topicId());
@@ -187,6 +192,7 @@ final class ImageBuilder {
     private void changeState(PartitionId partitionId, PartitionState state) {
         Partition partition = getPartition(partitionId);
         setPartition(partitionId, new Partition(state, partition.remoteLog()));
+        tail = tail.applyStateChange(partitionId, partition.state(), state);
         if (state.leaderEpoch() != partition.state().leaderEpoch()
                 && !partition.remoteLog().openUploads().isEmpty()) {
             changeRemoteLog(partitionId, log -> log.abortUploads(_ -> true));

@@ -41,7 +41,8 @@ public record MetadataImage(
         TreePMap<PartitionId, UnpublishedGap> unpublishedGaps,
         AccessControl accessControl,
         TreePMap<PartitionId, CommittedLog> committedLogs,
-        @Nullable RestoreState restoreState) {
+        @Nullable RestoreState restoreState,
+        TailStreams tail) {
 
     /** The state before the first entry. */
     public static final MetadataImage EMPTY = new MetadataImage(
@@ -60,7 +61,8 @@ public record MetadataImage(
             TreePMap.empty(),
             AccessControl.EMPTY,
             TreePMap.empty(),
-            null);
+            null,
+            TailStreams.EMPTY);
 
     /** Offsets that recovery skipped, and the index of the entry that recorded them. */
     public record UnpublishedGap(OffsetRange offsets, long index) {}

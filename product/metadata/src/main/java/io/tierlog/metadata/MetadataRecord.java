@@ -128,4 +128,18 @@ public sealed interface MetadataRecord {
 
     /** Replaces all quotas of {@code entity}. */
     record QuotasChanged(QuotaEntity entity, SortedMap<String, Double> quotas) implements MetadataRecord {}
+
+    /** A change of {@link TailStreams}. */
+    sealed interface TailRecord extends MetadataRecord {}
+
+    /** A new stream, or a new status of one. */
+    record TailStreamChanged(TailStream stream) implements TailRecord {}
+
+    /** Authorizes the deletion of the stream's objects below {@code sequence}. */
+    record TailStreamTrimmed(long streamId, long sequence) implements TailRecord {}
+
+    record TailStreamRemoved(long streamId) implements TailRecord {}
+
+    /** Raises {@link TailStreams#confirmedEnds}. */
+    record TailEndsConfirmed(List<TailExtent> extents) implements TailRecord {}
 }

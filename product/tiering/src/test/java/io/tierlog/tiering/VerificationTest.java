@@ -7,6 +7,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
@@ -152,7 +153,8 @@ class VerificationTest {
                 image.unpublishedGaps(),
                 image.accessControl(),
                 image.committedLogs(),
-                image.restoreState());
+                image.restoreState(),
+                TailStreams.EMPTY);
         assertThat(findDamage())
                 .extracting(Damage::kind, Damage::startOffset)
                 .containsExactly(

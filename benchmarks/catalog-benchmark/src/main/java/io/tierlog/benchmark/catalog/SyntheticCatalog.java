@@ -13,6 +13,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.decision.DecisionInputs;
 import io.tierlog.metadata.decision.EntryBuilder;
@@ -113,7 +114,8 @@ final class SyntheticCatalog {
                 image.unpublishedGaps(),
                 image.accessControl(),
                 image.committedLogs(),
-                image.restoreState());
+                image.restoreState(),
+                TailStreams.EMPTY);
     }
 
     List<ExpiringSegment> getExpiringSegments(int partitionIndex) {

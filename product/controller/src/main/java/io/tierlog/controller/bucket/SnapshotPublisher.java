@@ -8,6 +8,7 @@ import io.tierlog.common.io.Timer;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.TailStream;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
@@ -294,12 +295,17 @@ final class SnapshotPublisher {
                     MetadataRecord.SegmentsReplaced _,
                     MetadataRecord.CompactionCompleted _,
                     MetadataRecord.GapPublished _,
+                    MetadataRecord.TailEndsConfirmed _,
+                    MetadataRecord.TailStreamRemoved _,
                     MetadataRecord.OffsetsReserved _,
                     MetadataRecord.CommittedLogsAdvanced _,
                     MetadataRecord.DeletionsConfirmed _ -> Urgency.PERIODIC;
             // A restore takes the replicas that may hold the tail from the snapshot.
             case MetadataRecord.LogStartAdvanced _, MetadataRecord.BrokerChanged _, MetadataRecord.PartitionChanged _ ->
                 Urgency.RETENTION;
+            case MetadataRecord.TailStreamTrimmed _ -> Urgency.RETENTION;
+            case MetadataRecord.TailStreamChanged(TailStream stream) ->
+                stream.status() == TailStream.Status.OPEN ? Urgency.IMMEDIATE : Urgency.PERIODIC;
             default -> Urgency.IMMEDIATE;
         };
     }

@@ -12,6 +12,7 @@ import io.tierlog.common.format.BlobFormat;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import java.io.IOException;
@@ -37,7 +38,8 @@ public final class MetadataCodec {
             ControllerRequest.@Nullable ProducerIdBlock producerIds,
             ControllerRequest.@Nullable CreatedTopic topic,
             @Nullable OffsetRange offsets,
-            @Nullable PartitionCopies copies) {}
+            @Nullable PartitionCopies copies,
+            @Nullable TailStream tailStream) {}
 
     private MetadataCodec() {}
 
@@ -67,18 +69,20 @@ public final class MetadataCodec {
     public static byte[] encodeResult(Object result) {
         return encodeValue(
                 switch (result) {
-                    case ControllerRequest.Done _ -> new Result(null, null, null, null);
-                    case ControllerRequest.ProducerIdBlock block -> new Result(block, null, null, null);
-                    case ControllerRequest.CreatedTopic topic -> new Result(null, topic, null, null);
-                    case OffsetRange offsets -> new Result(null, null, offsets, null);
-                    case PartitionCopies copies -> new Result(null, null, null, copies);
+                    case ControllerRequest.Done _ -> new Result(null, null, null, null, null);
+                    case ControllerRequest.ProducerIdBlock block -> new Result(block, null, null, null, null);
+                    case ControllerRequest.CreatedTopic topic -> new Result(null, topic, null, null, null);
+                    case OffsetRange offsets -> new Result(null, null, offsets, null, null);
+                    case PartitionCopies copies -> new Result(null, null, null, copies, null);
+                    case TailStream stream -> new Result(null, null, null, null, stream);
                     default -> throw new IllegalArgumentException("Not the result of a request: " + result.getClass());
                 });
     }
 
     public static Object decodeResult(byte[] bytes) {
         Result result = decodeValue(bytes, Result.class);
-        return Stream.<@Nullable Object>of(result.producerIds(), result.topic(), result.offsets(), result.copies())
+        return Stream.<@Nullable Object>of(
+                        result.producerIds(), result.topic(), result.offsets(), result.copies(), result.tailStream())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(ControllerRequest.Done::new);
@@ -121,10 +125,18 @@ public final class MetadataCodec {
         for (Class<?> sealedType :
                 List.of(MetadataRecord.class, ControllerRequest.class, PendingDeletion.Target.class)) {
             builder.addMixIn(sealedType, NamedSubtypes.class);
-            for (Class<?> subtype : sealedType.getPermittedSubclasses()) {
+            registerSubtypes(builder, sealedType);
+        }
+        return builder.build();
+    }
+
+    private static void registerSubtypes(SmileMapper.Builder builder, Class<?> sealedType) {
+        for (Class<?> subtype : sealedType.getPermittedSubclasses()) {
+            if (subtype.isSealed()) {
+                registerSubtypes(builder, subtype);
+            } else {
                 builder.registerSubtypes(new NamedType(subtype, StoredNames.getTypeName(subtype)));
             }
         }
-        return builder.build();
     }
 }

@@ -13,6 +13,7 @@ import io.tierlog.metadata.MetadataRecord.QuotasChanged;
 import io.tierlog.metadata.MetadataRecord.ScramCredentialChanged;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.RestoreState;
+import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.AclEntry;
@@ -44,7 +45,8 @@ record Snapshot(
         List<AclEntry> acls,
         List<QuotasChanged> quotas,
         @AddedField List<CommittedLogEntry> committedLogs,
-        @AddedField @Nullable RestoreState restoreState) {
+        @AddedField @Nullable RestoreState restoreState,
+        @AddedField @Nullable TailSnapshot tail) {
 
     record PartitionGap(PartitionId partitionId, UnpublishedGap gap) {}
 
@@ -70,7 +72,8 @@ record Snapshot(
                 List.copyOf(access.acls()),
                 listEntries(access.quotas(), QuotasChanged::new),
                 listEntries(image.committedLogs(), CommittedLogEntry::new),
-                image.restoreState());
+                image.restoreState(),
+                TailSnapshot.fromStreams(image.tail()));
     }
 
     MetadataImage toImage() {
@@ -103,10 +106,11 @@ record Snapshot(
                 access,
                 committedLogs.stream()
                         .collect(TreePMap.toTreePMap(CommittedLogEntry::partitionId, CommittedLogEntry::log)),
-                restoreState);
+                restoreState,
+                tail == null ? TailStreams.EMPTY : tail.toStreams());
     }
 
-    private static <K, V, T> List<T> listEntries(Map<K, V> map, BiFunction<K, V, T> factory) {
+    static <K, V, T> List<T> listEntries(Map<K, V> map, BiFunction<K, V, T> factory) {
         return map.entrySet().stream()
                 .map(entry -> factory.apply(entry.getKey(), entry.getValue()))
                 .toList();

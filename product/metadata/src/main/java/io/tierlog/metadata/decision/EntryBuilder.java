@@ -35,6 +35,7 @@ public final class EntryBuilder {
     private final DetachedSegments detachedSegments;
     private final TopicDecisions topics;
     private final AccessDecisions access;
+    private final TailDecisions tail;
 
     public EntryBuilder(MetadataImage image, DecisionInputs inputs) {
         entry = new PendingEntry(image, inputs);
@@ -48,6 +49,11 @@ public final class EntryBuilder {
         recovery = new RecoveryDecisions(entry, elections, checks, detachedSegments);
         topics = new TopicDecisions(entry);
         access = new AccessDecisions(entry);
+        tail = new TailDecisions(entry);
+    }
+
+    public TailDecisions getTailDecisions() {
+        return tail;
     }
 
     /** Returns a live view of the records so far. */
@@ -183,6 +189,11 @@ public final class EntryBuilder {
             case ControllerRequest.CreateTopic create -> {
                 return topics.createTopic(create);
             }
+            case ControllerRequest.RegisterTailStream register -> {
+                return tail.registerStream(register);
+            }
+            case ControllerRequest.AdvanceTailStream advance -> tail.advanceStream(advance);
+            case ControllerRequest.ShortenRecovery shorten -> recovery.shortenRecovery(shorten);
             case ControllerRequest.AllocateProducerIds _ -> {
                 return allocateProducerIds();
             }

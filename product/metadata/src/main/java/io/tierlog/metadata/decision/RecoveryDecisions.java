@@ -118,6 +118,21 @@ final class RecoveryDecisions {
         return gap;
     }
 
+    void shortenRecovery(ControllerRequest.ShortenRecovery request) {
+        PartitionId partitionId = request.partitionId();
+        Partition partition = entry.requireUploader(partitionId, request.leaderEpoch());
+        TailRecovery recovery = partition.state().recovery();
+        long endOffset = DetachedSegments.findUploadEndOffset(partition.remoteLog(), request.endOffset());
+        if (recovery == null || endOffset >= recovery.gap().startOffset()) {
+            return;
+        }
+        PartitionChange change = new PartitionChange(partitionId, partition);
+        change.startRecovery(new TailRecovery(
+                recovery.brokerId(), new OffsetRange(endOffset, recovery.gap().endOffset())));
+        elections.completeChange(change);
+        completeUpload(partitionId);
+    }
+
     /** Records the gap of a recovery in progress, if the remote chain has reached it. */
     void completeUpload(PartitionId partitionId) {
         Partition partition = entry.requirePartition(partitionId);

@@ -63,7 +63,8 @@ public final class Restoration {
                 TreePMap.empty(),
                 snapshot.accessControl(),
                 snapshot.committedLogs(),
-                RestoreState.fromSnapshot(snapshot));
+                RestoreState.fromSnapshot(snapshot),
+                snapshot.tail().restoreStreams(generation));
         for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
             image = image.applyEntry(image.position(), UnknownPartitions.createRecords(image, found.getKey()));
             image = extendChain(image, found.getKey(), found.getValue());

@@ -8,6 +8,8 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.TailExtent;
+import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.QuotaEntity;
 import io.tierlog.metadata.access.ScramCredential;
@@ -263,5 +265,23 @@ public sealed interface ControllerRequest<R> {
             SortedMap<String, Double> changedQuotas,
             List<String> removedQuotas,
             boolean validateOnly)
+            implements ControllerRequest<Done> {}
+
+    /**
+     * Returns an unused stream of the broker process with an id above {@code previousStreamId}, and registers one if there is none.
+     * The broker writes to it only after {@link ConfirmSnapshot}.
+     */
+    record RegisterTailStream(int brokerId, long brokerEpoch, long previousStreamId)
+            implements ControllerRequest<TailStream> {}
+
+    /**
+     * States that the stream's objects below {@code trimSequence} are redundant, that the store has confirmed {@code extents}, and
+     * that the broker has left its earlier streams.
+     */
+    record AdvanceTailStream(long streamId, long trimSequence, List<TailExtent> extents)
+            implements ControllerRequest<Done> {}
+
+    /** Starts the gap of a recovery in progress at {@code endOffset}, because the tail object with that offset is damaged or missing. */
+    record ShortenRecovery(PartitionId partitionId, int leaderEpoch, long endOffset)
             implements ControllerRequest<Done> {}
 }

@@ -1,0 +1,85 @@
+package io.tierlog.metadata;
+
+import java.util.List;
+
+/**
+ * The tail objects that one broker process writes under sequential keys, from sequence 0 on.
+ *
+ * @param trimSequence the objects below it are redundant, and are deleted
+ * @param trimIndex the index of the entry that set {@code trimSequence}
+ * @param endSequence the sequence of the seal, or {@link #UNSEALED}
+ * @param extents the records of a sealed stream that were not redundant when its last object was written
+ * @param statusTimeMs the cluster time of the last change of {@code status}
+ */
+public record TailStream(
+        long streamId,
+        int brokerId,
+        long brokerEpoch,
+        Status status,
+        long statusTimeMs,
+        long trimSequence,
+        long trimIndex,
+        long endSequence,
+        List<TailExtent> extents) {
+    public static final long UNSEALED = Long.MAX_VALUE;
+
+    /** The states of a stream, in the order in which it passes them; it may skip {@link #RETIRED}. */
+    public enum Status {
+        OPEN,
+        /** Its broker must replace it, and close the segments whose records it holds. */
+        RETIRED,
+        /** Its broker must stop writing, and the active controller seals it. */
+        ABANDONED,
+        SEALED,
+        /** Every object but the seal has been deleted once. The deletion is repeated, because a PUT can land late. */
+        DELETED
+    }
+
+    /** Returns whether the stream's broker may write further objects. */
+    public boolean isWritable() {
+        return status == Status.OPEN || status == Status.RETIRED;
+    }
+
+    public boolean hasSeal() {
+        return endSequence != UNSEALED;
+    }
+
+    public TailStream withStatus(Status newStatus, long clusterTimeMs) {
+        return new TailStream(
+                streamId,
+                brokerId,
+                brokerEpoch,
+                newStatus,
+                clusterTimeMs,
+                trimSequence,
+                trimIndex,
+                endSequence,
+                extents);
+    }
+
+    public TailStream withSeal(long sequence, List<TailExtent> sealedExtents, long clusterTimeMs) {
+        return new TailStream(
+                streamId,
+                brokerId,
+                brokerEpoch,
+                Status.SEALED,
+                clusterTimeMs,
+                trimSequence,
+                trimIndex,
+                sequence,
+                sealedExtents);
+    }
+
+    TailStream withTrim(long sequence, long index) {
+        return new TailStream(
+                streamId,
+                brokerId,
+                brokerEpoch,
+                status,
+                statusTimeMs,
+                sequence,
+                index,
+                endSequence,
+                sequence == endSequence ? List.of() : extents);
+    }
+}

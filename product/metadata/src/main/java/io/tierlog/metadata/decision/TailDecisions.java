@@ -1,0 +1,151 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.TailExtent;
+import io.tierlog.metadata.TailStream;
+import io.tierlog.metadata.TailStream.Status;
+import io.tierlog.metadata.TailStreams;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The life cycle of the streams of tail objects. */
+public final class TailDecisions {
+    private final PendingEntry entry;
+
+    TailDecisions(PendingEntry entry) {
+        this.entry = entry;
+    }
+
+    /** Abandons the streams whose brokers have left, and trims the redundant sealed ones. */
+    public void evaluateStreams() {
+        MetadataImage image = entry.getImage();
+        for (TailStream stream : image.tail().streams().values()) {
+            if (stream.isWritable() && !isRunning(stream.brokerId(), stream.brokerEpoch())) {
+                changeStatus(stream, Status.ABANDONED);
+            } else if (stream.status() == Status.SEALED
+                    && stream.trimSequence() < stream.endSequence()
+                    && stream.extents().stream().allMatch(extent -> extent.isRedundant(image))) {
+                entry.addRecord(new MetadataRecord.TailStreamTrimmed(stream.streamId(), stream.endSequence()));
+            }
+        }
+    }
+
+    /** Abandons the streams that may hold records of a partition without a writable leader, and returns whether all are sealed. */
+    public boolean abandonStreams(PartitionId partitionId) {
+        List<TailStream> streams = entry.getImage().tail().listUnsealedStreams(partitionId);
+        streams.stream().filter(TailStream::isWritable).forEach(stream -> changeStatus(stream, Status.ABANDONED));
+        return streams.isEmpty();
+    }
+
+    /** Records the seal at {@code sequence}, unless a trim has passed it: that key was then absent because it had been deleted. */
+    public void recordSeal(long streamId, long sequence, List<TailExtent> extents) {
+        MetadataImage image = entry.getImage();
+        TailStream stream = image.tail().getStream(streamId);
+        if (stream != null && !stream.hasSeal() && sequence >= stream.trimSequence()) {
+            List<TailExtent> requiredExtents = extents.stream()
+                    .filter(extent -> !extent.isRedundant(image))
+                    .toList();
+            entry.addRecord(new MetadataRecord.TailStreamChanged(
+                    stream.withSeal(sequence, requiredExtents, image.clusterTimeMs())));
+        }
+    }
+
+    /** Records that the objects of a wholly trimmed stream were deleted; {@code isFinal} removes the stream. */
+    public void confirmDeletion(long streamId, boolean isFinal) {
+        TailStream stream = entry.getImage().tail().getStream(streamId);
+        if (stream != null && isFinal) {
+            entry.addRecord(new MetadataRecord.TailStreamRemoved(streamId));
+        } else if (stream != null && stream.status() == Status.SEALED) {
+            changeStatus(stream, Status.DELETED);
+        }
+    }
+
+    /**
+     * Makes every existing tail object redundant soon, instead of after {@code segment.ms}.
+     *
+     * @return the argument for {@link TailStreams#isDeletedBelow}
+     */
+    public long retireStreams() {
+        TailStreams tail = entry.getImage().tail();
+        tail.streams().values().stream()
+                .filter(stream -> stream.status() == Status.OPEN)
+                .forEach(stream -> changeStatus(stream, Status.RETIRED));
+        return tail.nextStreamId();
+    }
+
+    TailStream registerStream(ControllerRequest.RegisterTailStream request) {
+        if (!isRunning(request.brokerId(), request.brokerEpoch())) {
+            throw new RequestException(
+                    Errors.STALE_BROKER_EPOCH,
+                    "Broker %d with brokerEpoch=%d is fenced or replaced"
+                            .formatted(request.brokerId(), request.brokerEpoch()));
+        }
+        MetadataImage image = entry.getImage();
+        for (TailStream stream : image.tail()
+                .streams()
+                .tailMap(request.previousStreamId(), false)
+                .values()) {
+            if (stream.status() == Status.OPEN
+                    && stream.brokerId() == request.brokerId()
+                    && stream.brokerEpoch() == request.brokerEpoch()) {
+                return stream;
+            }
+        }
+        TailStream stream = new TailStream(
+                image.tail().nextStreamId(),
+                request.brokerId(),
+                request.brokerEpoch(),
+                Status.OPEN,
+                image.clusterTimeMs(),
+                0,
+                MetadataPosition.NONE.index(),
+                TailStream.UNSEALED,
+                List.of());
+        entry.addRecord(new MetadataRecord.TailStreamChanged(stream));
+        return stream;
+    }
+
+    void advanceStream(ControllerRequest.AdvanceTailStream request) {
+        MetadataImage image = entry.getImage();
+        TailStreams tail = image.tail();
+        TailStream stream = tail.getStream(request.streamId());
+        if (stream == null || !stream.isWritable()) {
+            return;
+        }
+        tail.streams().headMap(stream.streamId()).values().stream()
+                .filter(earlier -> earlier.brokerId() == stream.brokerId() && earlier.isWritable())
+                .forEach(earlier -> changeStatus(earlier, Status.ABANDONED));
+        if (request.trimSequence() > stream.trimSequence()) {
+            entry.addRecord(new MetadataRecord.TailStreamTrimmed(stream.streamId(), request.trimSequence()));
+        }
+        List<TailExtent> extents = request.extents().stream()
+                .filter(extent -> !extent.isRedundant(image)
+                        && extent.end()
+                                        .compareTo(tail.confirmedEnds()
+                                                .getOrDefault(extent.partitionId(), LogPosition.EMPTY))
+                                > 0)
+                .toList();
+        if (!extents.isEmpty()) {
+            entry.addRecord(new MetadataRecord.TailEndsConfirmed(extents));
+        }
+    }
+
+    private boolean isRunning(int brokerId, long brokerEpoch) {
+        BrokerRegistration broker = entry.getImage().getBroker(brokerId);
+        return broker != null
+                && broker.brokerEpoch() == brokerEpoch
+                && broker.status() != BrokerRegistration.Status.FENCED;
+    }
+
+    private void changeStatus(TailStream stream, Status status) {
+        entry.addRecord(new MetadataRecord.TailStreamChanged(
+                stream.withStatus(status, entry.getImage().clusterTimeMs())));
+    }
+}
