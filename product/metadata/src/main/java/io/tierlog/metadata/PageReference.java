@@ -1,5 +1,6 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.AddedField;
 import java.util.UUID;
 
 /**
@@ -7,6 +8,7 @@ import java.util.UUID;
  *
  * @param sizeBytes the sum of {@link RemoteSegment#sizeBytes} over its entries
  * @param expiredBytes the part of {@code sizeBytes} in entries wholly below the log start offset
+ * @param unstableOffsetCount the {@link RemoteSegment#unstableOffsetCount} of its last entry
  */
 public record PageReference(
         UUID pageId,
@@ -19,7 +21,8 @@ public record PageReference(
         long maxTimestamp,
         long firstCommitTimeMs,
         long lastCommitTimeMs,
-        int checksum) {
+        int checksum,
+        @AddedField long unstableOffsetCount) {
     /** Returns the fields that determine the object's key. */
     public OpenUpload toUpload() {
         return new OpenUpload(OpenUpload.Kind.MANIFEST_PAGE, pageId, uploaderEpoch, startOffset);
@@ -37,6 +40,7 @@ public record PageReference(
                 maxTimestamp,
                 firstCommitTimeMs,
                 lastCommitTimeMs,
-                checksum);
+                checksum,
+                unstableOffsetCount);
     }
 }

@@ -1,5 +1,6 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.AddedField;
 import io.tierlog.common.format.RecordBatches;
 import java.util.UUID;
 
@@ -13,6 +14,8 @@ import java.util.UUID;
  * @param footerSizeBytes the size of the index at the end of the object, so that one GET reads it
  * @param commitTimeMs the cluster time of the commit, from which retention measures age; set by the controller. A
  *     compacted object has that of the last entry that it replaces
+ * @param unstableOffsetCount the distance from {@link #getLastStableOffset} to {@code endOffset}
+ * @param abortedOffsetCount the distance from {@link #getFirstAbortedOffset} to {@code endOffset}
  */
 public record RemoteSegment(
         UUID segmentId,
@@ -25,7 +28,37 @@ public record RemoteSegment(
         long checksum,
         long objectSizeBytes,
         int footerSizeBytes,
-        long commitTimeMs) {
+        long commitTimeMs,
+        @AddedField long unstableOffsetCount,
+        @AddedField long abortedOffsetCount) {
+    /** Creates the entry of a segment in which no transaction is aborted, and at whose end none is open. */
+    public RemoteSegment(
+            UUID segmentId,
+            int uploaderEpoch,
+            long startOffset,
+            long endOffset,
+            int dataEpoch,
+            long sizeBytes,
+            long maxTimestamp,
+            long checksum,
+            long objectSizeBytes,
+            int footerSizeBytes,
+            long commitTimeMs) {
+        this(
+                segmentId,
+                uploaderEpoch,
+                startOffset,
+                endOffset,
+                dataEpoch,
+                sizeBytes,
+                maxTimestamp,
+                checksum,
+                objectSizeBytes,
+                footerSizeBytes,
+                commitTimeMs,
+                0,
+                0);
+    }
     /** The {@code dataEpoch} that identifies a compacted object, whose batches may have several epochs. */
     public static final int COMPACTED_EPOCH = RecordBatches.ANY_EPOCH;
 
@@ -63,6 +96,15 @@ public record RemoteSegment(
         return footerSizeBytes > 1;
     }
 
+    /** Returns the first offset of the oldest transaction that is open at {@code endOffset}, or {@code endOffset}. */
+    public long getLastStableOffset() {
+        return endOffset - unstableOffsetCount;
+    }
+
+    /** Returns the lowest first offset of the transactions whose abort marker is in this segment, or {@code endOffset}. */
+    public long getFirstAbortedOffset() {
+        return endOffset - abortedOffsetCount;
+    }
     /** Returns the fields that determine the object's key. */
     public OpenUpload toUpload() {
         return new OpenUpload(selectKind(dataEpoch), segmentId, uploaderEpoch, startOffset);
@@ -80,6 +122,8 @@ public record RemoteSegment(
                 checksum,
                 objectSizeBytes,
                 footerSizeBytes,
-                timeMs);
+                timeMs,
+                unstableOffsetCount,
+                abortedOffsetCount);
     }
 }

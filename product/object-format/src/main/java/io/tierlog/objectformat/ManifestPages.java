@@ -15,9 +15,12 @@ import java.util.UUID;
 
 /** The codec of manifest pages: the partition, the page id, and fixed-size {@link RemoteSegment} entries in offset order. */
 public final class ManifestPages {
-    private static final BlobFormat FORMAT = new BlobFormat("Manifest page", 0x544c4d50, 1);
+    private static final BlobFormat FORMAT = new BlobFormat("Manifest page", 0x544c4d50, 2);
     private static final int HEADER_BYTES = 40;
     private static final int ENTRY_BYTES = 84;
+
+    /** What version 2 adds to each entry. A page whose entries have no transactions is written in version 1. */
+    private static final int TRANSACTION_FIELD_BYTES = 2 * Long.BYTES;
 
     /** The bytes of a page object, and the reference that commits them. */
     public record EncodedPage(PageReference reference, byte[] content) {}
@@ -27,13 +30,17 @@ public final class ManifestPages {
     /** Encodes at least one entry. {@code logStartOffset} determines {@link PageReference#expiredBytes}. */
     public static EncodedPage encodePage(
             PartitionId partitionId, UUID pageId, int uploaderEpoch, List<RemoteSegment> entries, long logStartOffset) {
-        ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + entries.size() * ENTRY_BYTES);
+        int version =
+                entries.stream().anyMatch(entry -> entry.unstableOffsetCount() > 0 || entry.abortedOffsetCount() > 0)
+                        ? 2
+                        : 1;
+        ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + entries.size() * getEntryBytes(version));
         IdCodec.writeId(payload, partitionId.topicId()).putInt(partitionId.index());
         IdCodec.writeId(payload, pageId).putInt(entries.size());
         long sizeBytes = 0;
         long maxTimestamp = Long.MIN_VALUE;
         for (RemoteSegment entry : entries) {
-            writeEntry(payload, entry);
+            writeEntry(payload, entry, version);
             sizeBytes += entry.sizeBytes();
             maxTimestamp = Math.max(maxTimestamp, entry.maxTimestamp());
         }
@@ -48,8 +55,9 @@ public final class ManifestPages {
                 maxTimestamp,
                 entries.getFirst().commitTimeMs(),
                 entries.getLast().commitTimeMs(),
-                Checksums.computeCrc32c(ByteBuffer.wrap(payload.array())));
-        return new EncodedPage(reference, FORMAT.encode(payload.array()));
+                Checksums.computeCrc32c(ByteBuffer.wrap(payload.array())),
+                entries.getLast().unstableOffsetCount());
+        return new EncodedPage(reference, FORMAT.withVersion(version).encode(payload.array()));
     }
 
     /**
@@ -61,20 +69,21 @@ public final class ManifestPages {
     public static List<RemoteSegment> decodePage(PartitionId partitionId, PageReference page, byte[] content)
             throws IOException {
         String source = "pageId=%s of partition=%s".formatted(page.pageId(), partitionId);
-        ByteBuffer payload = ByteBuffer.wrap(FORMAT.decode(content, source).payload());
+        BlobFormat.Blob blob = FORMAT.decode(content, source);
+        ByteBuffer payload = ByteBuffer.wrap(blob.payload());
         Fields.checkEqual(source, "checksum", Checksums.computeCrc32c(payload.duplicate()), page.checksum());
         Fields.checkEqual(
                 source,
                 "payloadBytes",
                 (long) payload.remaining(),
-                HEADER_BYTES + (long) Math.max(1, page.segmentCount()) * ENTRY_BYTES);
+                HEADER_BYTES + (long) Math.max(1, page.segmentCount()) * getEntryBytes(blob.version()));
         Fields.checkEqual(source, "partition", new PartitionId(IdCodec.readId(payload), payload.getInt()), partitionId);
         Fields.checkEqual(source, "pageId", IdCodec.readId(payload), page.pageId());
         Fields.checkEqual(source, "segmentCount", payload.getInt(), page.segmentCount());
         List<RemoteSegment> entries = new ArrayList<>();
         long previousEndOffset = page.startOffset();
         while (payload.hasRemaining()) {
-            RemoteSegment entry = readEntry(payload);
+            RemoteSegment entry = readEntry(payload, blob.version());
             if (entry.startOffset() < previousEndOffset || entry.endOffset() <= entry.startOffset()) {
                 throw new CorruptDataException("%s has the range [%d, %d) after endOffset=%d"
                         .formatted(source, entry.startOffset(), entry.endOffset(), previousEndOffset));
@@ -95,7 +104,11 @@ public final class ManifestPages {
                 .sum();
     }
 
-    private static void writeEntry(ByteBuffer payload, RemoteSegment entry) {
+    private static int getEntryBytes(int version) {
+        return ENTRY_BYTES + (version > 1 ? TRANSACTION_FIELD_BYTES : 0);
+    }
+
+    private static void writeEntry(ByteBuffer payload, RemoteSegment entry, int version) {
         IdCodec.writeId(payload, entry.segmentId())
                 .putInt(entry.uploaderEpoch())
                 .putLong(entry.startOffset())
@@ -107,9 +120,12 @@ public final class ManifestPages {
                 .putLong(entry.objectSizeBytes())
                 .putInt(entry.footerSizeBytes())
                 .putLong(entry.commitTimeMs());
+        if (version > 1) {
+            payload.putLong(entry.unstableOffsetCount()).putLong(entry.abortedOffsetCount());
+        }
     }
 
-    private static RemoteSegment readEntry(ByteBuffer payload) {
+    private static RemoteSegment readEntry(ByteBuffer payload, int version) {
         return new RemoteSegment(
                 IdCodec.readId(payload),
                 payload.getInt(),
@@ -121,6 +137,8 @@ public final class ManifestPages {
                 payload.getLong(),
                 payload.getLong(),
                 payload.getInt(),
-                payload.getLong());
+                payload.getLong(),
+                version > 1 ? payload.getLong() : 0,
+                version > 1 ? payload.getLong() : 0);
     }
 }

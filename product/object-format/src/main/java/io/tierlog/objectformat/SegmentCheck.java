@@ -1,6 +1,7 @@
 package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.SortedLists;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import java.util.List;

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.Checksums;
 import io.tierlog.common.format.CompressionBackoff;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.transaction.SegmentTransactions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,18 @@ public final class SegmentEncoder implements AutoCloseable {
     }
 
     /** The closed segment to encode, as its log describes it. */
-    public record Source(BatchReader reader, long endOffset, int dataEpoch, long checksum, byte[] producerSnapshot) {}
+    public record Source(
+            BatchReader reader,
+            long endOffset,
+            int dataEpoch,
+            long checksum,
+            byte[] producerSnapshot,
+            SegmentTransactions transactions) {
+        /** Creates a source without transactions. */
+        public Source(BatchReader reader, long endOffset, int dataEpoch, long checksum, byte[] producerSnapshot) {
+            this(reader, endOffset, dataEpoch, checksum, producerSnapshot, SegmentTransactions.NONE);
+        }
+    }
 
     private final BlockCodec codec;
     private final int chunkBytes;
@@ -56,10 +68,10 @@ public final class SegmentEncoder implements AutoCloseable {
     }
 
     /** Returns an upper bound of the object's size. */
-    public static long computeMaxObjectBytes(long batchBytes, int producerSnapshotBytes) {
+    public static long computeMaxObjectBytes(long batchBytes, Source source) {
         return batchBytes
-                + producerSnapshotBytes
-                + SegmentFooter.computeSizeBytes(batchBytes / RecordBatches.HEADER_BYTES);
+                + source.producerSnapshot().length
+                + SegmentFooter.computeSizeBytes(batchBytes / RecordBatches.HEADER_BYTES, source.transactions());
     }
 
     /** Appends the next bytes to {@code part}: {@code maxBytes} of them, unless the object ends. */
@@ -101,7 +113,13 @@ public final class SegmentEncoder implements AutoCloseable {
             Fields.checkEqual("The source of key=" + identity.formatKey(), "checksum", checksum, source.checksum());
             producerSnapshot = encodeBlock(Unpooled.wrappedBuffer(source.producerSnapshot()), true);
         } else {
-            footer = new SegmentFooter(identity, source.dataEpoch(), checksum, List.copyOf(chunks), producerSnapshot);
+            footer = new SegmentFooter(
+                    identity,
+                    source.dataEpoch(),
+                    checksum,
+                    List.copyOf(chunks),
+                    producerSnapshot,
+                    source.transactions());
             pendingBytes = Unpooled.wrappedBuffer(footer.encodeFooter());
         }
     }

@@ -2,10 +2,14 @@ package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.SortedLists;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.IdCodec;
+import io.tierlog.common.transaction.SegmentTransactions;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import java.io.IOException;
@@ -23,16 +27,22 @@ import java.util.concurrent.CompletableFuture;
  * whose last four bytes are its own size, so that it can be found without the metadata log.
  *
  * @param checksum the segment checksum of the batches
+ * @param transactions stored from version 2 on; a footer without any is written in version 1
  */
 public record SegmentFooter(
-        Identity identity, int dataEpoch, long checksum, List<Chunk> chunks, StoredBlock producerSnapshot) {
+        Identity identity,
+        int dataEpoch,
+        long checksum,
+        List<Chunk> chunks,
+        StoredBlock producerSnapshot,
+        SegmentTransactions transactions) {
     /** The size of the field at the end of an object that holds the footer's size. */
     public static final int TRAILER_BYTES = Integer.BYTES;
 
     /** The limit of the size of a footer, and of a block. */
     public static final int MAX_BLOCK_BYTES = 256 << 20;
 
-    private static final BlobFormat FORMAT = new BlobFormat("Object footer", 0x544c4f46, 1);
+    private static final BlobFormat FORMAT = new BlobFormat("Object footer", 0x544c4f46, 2);
     private static final int BLOCK_ENTRY_BYTES = 13;
     private static final int CHUNK_ENTRY_BYTES = 2 * Long.BYTES + BLOCK_ENTRY_BYTES;
     private static final int HEADER_BYTES = 80 + BLOCK_ENTRY_BYTES;
@@ -57,26 +67,37 @@ public record SegmentFooter(
     }
 
     /** Returns the size of a footer with {@code chunkCount} chunks. */
-    static long computeSizeBytes(long chunkCount) {
-        return BlobFormat.OVERHEAD_BYTES + HEADER_BYTES + chunkCount * CHUNK_ENTRY_BYTES + TRAILER_BYTES;
+    static long computeSizeBytes(long chunkCount, SegmentTransactions transactions) {
+        return BlobFormat.OVERHEAD_BYTES
+                + HEADER_BYTES
+                + chunkCount * CHUNK_ENTRY_BYTES
+                + computeTransactionBytes(transactions)
+                + TRAILER_BYTES;
+    }
+
+    private static int computeTransactionBytes(SegmentTransactions transactions) {
+        return transactions.isEmpty() ? 0 : transactions.computeEncodedBytes();
     }
 
     /** Returns the metadata entry that commits this object. */
     public RemoteSegment createEntry(long commitTimeMs) {
         Chunk lastChunk = chunks.getLast();
-        int footerSizeBytes = Math.toIntExact(computeSizeBytes(chunks.size()));
+        long endOffset = lastChunk.endOffset();
+        int footerSizeBytes = Math.toIntExact(computeSizeBytes(chunks.size(), transactions));
         return new RemoteSegment(
                 identity.segmentId(),
                 identity.uploaderEpoch(),
                 identity.startOffset(),
-                lastChunk.endOffset(),
+                endOffset,
                 dataEpoch,
                 lastChunk.batchPosition() + lastChunk.block().sizeBytes(),
                 chunks.stream().mapToLong(Chunk::maxTimestamp).max().orElseThrow(),
                 checksum,
                 producerSnapshot.getEndPosition() + footerSizeBytes,
                 footerSizeBytes,
-                commitTimeMs);
+                commitTimeMs,
+                endOffset - transactions.findLastStableOffset(endOffset),
+                endOffset - transactions.findFirstAbortedOffset(endOffset));
     }
 
     /** Returns the index of the first chunk that ends above {@code offset}, or the chunk count. */
@@ -118,7 +139,8 @@ public record SegmentFooter(
     }
 
     byte[] encodeFooter() {
-        ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + chunks.size() * CHUNK_ENTRY_BYTES);
+        ByteBuffer payload = ByteBuffer.allocate(
+                HEADER_BYTES + chunks.size() * CHUNK_ENTRY_BYTES + computeTransactionBytes(transactions));
         IdCodec.writeId(payload, identity.clusterId());
         IdCodec.writeId(payload, identity.partitionId().topicId())
                 .putInt(identity.partitionId().index());
@@ -132,7 +154,10 @@ public record SegmentFooter(
             writeBlock(payload.putLong(chunk.endOffset()).putLong(chunk.maxTimestamp()), chunk.block());
         }
         writeBlock(payload, producerSnapshot);
-        byte[] envelope = FORMAT.encode(payload.array());
+        if (!transactions.isEmpty()) {
+            transactions.writeTo(Unpooled.wrappedBuffer(payload).clear());
+        }
+        byte[] envelope = FORMAT.withVersion(transactions.isEmpty() ? 1 : 2).encode(payload.array());
         int sizeBytes = envelope.length + TRAILER_BYTES;
         return ByteBuffer.allocate(sizeBytes).put(envelope).putInt(sizeBytes).array();
     }
@@ -148,8 +173,8 @@ public record SegmentFooter(
     /** Decodes the last bytes of the object {@code key}, and verifies that they belong to that key. */
     public static SegmentFooter decodeFooter(byte[] encoded, String key) throws IOException {
         int envelopeBytes = Math.max(0, encoded.length - TRAILER_BYTES);
-        ByteBuffer payload = ByteBuffer.wrap(
-                FORMAT.decode(Arrays.copyOf(encoded, envelopeBytes), key).payload());
+        BlobFormat.Blob blob = FORMAT.decode(Arrays.copyOf(encoded, envelopeBytes), key);
+        ByteBuffer payload = ByteBuffer.wrap(blob.payload());
         Fields.checkEqual(key, "footerSizeBytes", ByteBuffer.wrap(encoded).getInt(envelopeBytes), encoded.length);
         if (payload.remaining() < HEADER_BYTES + CHUNK_ENTRY_BYTES) {
             throw new CorruptDataException(
@@ -166,11 +191,25 @@ public record SegmentFooter(
         int dataEpoch = payload.getInt();
         long checksum = payload.getLong();
         int chunkCount = payload.getInt();
-        Fields.checkEqual(key, "footerSizeBytes", (long) encoded.length, computeSizeBytes(chunkCount));
+        SegmentTransactions transactions =
+                blob.version() > 1 ? readTransactions(blob.payload(), chunkCount, key) : SegmentTransactions.NONE;
+        Fields.checkEqual(key, "footerSizeBytes", (long) encoded.length, computeSizeBytes(chunkCount, transactions));
         List<Chunk> chunks = readChunks(payload, chunkCount, identity.startOffset(), key);
         StoredBlock producerSnapshot =
                 readBlock(payload, chunks.getLast().block().getEndPosition(), key);
-        return new SegmentFooter(identity, dataEpoch, checksum, chunks, producerSnapshot);
+        return new SegmentFooter(identity, dataEpoch, checksum, chunks, producerSnapshot, transactions);
+    }
+
+    private static SegmentTransactions readTransactions(byte[] payload, int chunkCount, String key) throws IOException {
+        long index = HEADER_BYTES + (long) chunkCount * CHUNK_ENTRY_BYTES;
+        if (chunkCount < 1 || index > payload.length) {
+            throw new CorruptDataException("The footer of key=%s has chunkCount=%d and payloadBytes=%d"
+                    .formatted(key, chunkCount, payload.length));
+        }
+        return Decoder.decodeAll(
+                "footer of key=" + key,
+                Unpooled.wrappedBuffer(payload).skipBytes((int) index),
+                SegmentTransactions::readFrom);
     }
 
     private static List<Chunk> readChunks(ByteBuffer payload, int chunkCount, long firstOffset, String key)

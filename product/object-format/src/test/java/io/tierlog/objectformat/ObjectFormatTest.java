@@ -96,11 +96,11 @@ class ObjectFormatTest {
 
     @Test
     void refusesANewerVersion() {
-        byte[] envelope = new BlobFormat("footer", 0x544c4f46, 2).encode(new byte[200]);
+        byte[] envelope = new BlobFormat("footer", 0x544c4f46, 3).encode(new byte[200]);
         assertThatThrownBy(() -> SegmentFooter.decodeFooter(appendTrailer(envelope), "key"))
                 .isInstanceOf(NewerVersionException.class);
         PageReference page = createPage().reference();
-        byte[] content = new BlobFormat("page", 0x544c4d50, 2).encode(new byte[200]);
+        byte[] content = new BlobFormat("page", 0x544c4d50, 3).encode(new byte[200]);
         assertThatThrownBy(() -> ManifestPages.decodePage(PARTITION_ID, page, content))
                 .isInstanceOf(NewerVersionException.class);
     }
@@ -186,7 +186,7 @@ class ObjectFormatTest {
         byte[] payload = mutateBytes(Arrays.copyOfRange(page.content(), 12, page.content().length - 4));
         PageReference original = page.reference();
         PageReference reference = new PageReference(
-                original.pageId(), 3, 0, 50, 5, 5000, 0, 0, 0, 0, Checksums.computeCrc32c(ByteBuffer.wrap(payload)));
+                original.pageId(), 3, 0, 50, 5, 5000, 0, 0, 0, 0, Checksums.computeCrc32c(ByteBuffer.wrap(payload)), 0);
         assertThat(ManifestPages.decodePage(
                         PARTITION_ID, reference, new BlobFormat("page", 0x544c4d50, 1).encode(payload)))
                 .hasSize(5);

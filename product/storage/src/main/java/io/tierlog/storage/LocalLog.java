@@ -51,6 +51,8 @@ public interface LocalLog {
      * last 40 ms on an idle shard. */
     long getHighWatermark();
 
+    LogTransactions getTransactions();
+
     /** Raises the high watermark to {@code offset}, at most the end offset. A lower value has no effect. */
     void advanceHighWatermark(long offset);
 
@@ -132,7 +134,8 @@ public interface LocalLog {
     CompletableFuture<SegmentReader> openSegment(LocalSegment segment, long minEndOffset);
 
     /**
-     * Returns the producer state at {@code offset}, a batch boundary from the start offset to the end offset. It omits
+     * Returns the producer state and the open transactions at {@code offset}: a segment boundary, or a batch boundary at or
+     * above the high watermark. It omits
      * batches that can no longer be retried, so its bytes depend on the time of the call.
      */
     default CompletableFuture<byte[]> readProducerSnapshot(long offset) {

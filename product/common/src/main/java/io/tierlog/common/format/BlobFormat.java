@@ -23,6 +23,11 @@ public record BlobFormat(String name, int magic, int version) {
     /** A verified payload and the version that it was written in. */
     public record Blob(int version, byte[] payload) {}
 
+    /** Returns the format that writes {@code writtenVersion}, for contents that need no later one. */
+    public BlobFormat withVersion(int writtenVersion) {
+        return new BlobFormat(name, magic, writtenVersion);
+    }
+
     public byte[] encode(byte[] payload) {
         ByteBuffer encoded = ByteBuffer.allocate(OVERHEAD_BYTES + payload.length);
         encodeParts(List.of(payload)).forEach(encoded::put);

@@ -32,8 +32,11 @@ public final class RecordBatches {
     public static final int CRC_INDEX = 17;
     public static final int ATTRIBUTES_INDEX = 21;
     public static final int MAX_TIMESTAMP_INDEX = 35;
+    public static final int BASE_SEQUENCE_INDEX = 53;
     public static final int CODEC_MASK = 0x07;
     public static final int LOG_APPEND_TIME_FLAG = 0x08;
+    public static final int TRANSACTIONAL_FLAG = 0x10;
+    public static final int CONTROL_FLAG = 0x20;
 
     private static final int LENGTH_INDEX = 8;
     private static final int LEADER_EPOCH_INDEX = 12;
@@ -41,7 +44,7 @@ public final class RecordBatches {
     private static final int BASE_TIMESTAMP_INDEX = 27;
     private static final int PRODUCER_ID_INDEX = 43;
     private static final int PRODUCER_EPOCH_INDEX = 51;
-    private static final int BASE_SEQUENCE_INDEX = 53;
+
     private static final int RECORD_COUNT_INDEX = 57;
 
     private RecordBatches() {}
@@ -93,6 +96,16 @@ public final class RecordBatches {
     /** Returns whether every record has the timestamp {@link #getMaxTimestamp}, whatever its own delta is. */
     public static boolean hasLogAppendTime(ByteBuf buffer, int index) {
         return (getAttributes(buffer, index) & LOG_APPEND_TIME_FLAG) != 0;
+    }
+
+    /** Returns whether the batch holds records of a transaction, or its marker. */
+    public static boolean isTransactional(ByteBuf buffer, int index) {
+        return (getAttributes(buffer, index) & TRANSACTIONAL_FLAG) != 0;
+    }
+
+    /** Returns whether the batch is the commit or abort marker of a transaction. */
+    public static boolean isControlBatch(ByteBuf buffer, int index) {
+        return (getAttributes(buffer, index) & CONTROL_FLAG) != 0;
     }
 
     public static long getBaseTimestamp(ByteBuf buffer, int index) {

@@ -234,6 +234,7 @@ final class TestCluster {
                 0,
                 0,
                 0,
+                0,
                 0);
         sendRequest(new BeginUpload(partitionId, page.toUpload()));
         return page;

@@ -9,12 +9,14 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.LogTransactions;
 import io.tierlog.storage.SegmentReader;
 import io.tierlog.storage.SegmentRepair;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.batch.BatchValidator;
 import io.tierlog.storage.producer.ProducerCodec;
+import io.tierlog.storage.producer.ProducerState;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.producer.ShardProducers;
 import io.tierlog.storage.segment.SegmentSummary;
@@ -144,6 +146,11 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     @Override
+    public LogTransactions getTransactions() {
+        return state.getTransactions();
+    }
+
+    @Override
     public void advanceHighWatermark(long offset) {
         long previousOffset = state.getHighWatermark();
         state.advanceHighWatermark(Math.min(offset, pendingCutOffset));
@@ -219,17 +226,17 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     @Override
     public CompletableFuture<Void> reset(LogPosition position, byte[] producerSnapshot) {
         checkWritable();
-        ProducerTable table;
+        ProducerState producerState;
         try {
-            table = producerSnapshot.length == 0 && position.endOffset() > 0
-                    ? ProducerTable.createWithLostState()
+            producerState = producerSnapshot.length == 0 && position.endOffset() > 0
+                    ? new ProducerState(ProducerTable.createWithLostState())
                     : ProducerCodec.decodeSnapshot(producerSnapshot);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
         pendingCutOffset = position.endOffset();
         CompletableFuture<Void> result = new CompletableFuture<>();
-        commitCut(new LogChange.Reset(position, table), result);
+        commitCut(new LogChange.Reset(position, producerState), result);
         return result;
     }
 
@@ -279,7 +286,11 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
             return CompletableFuture.failedFuture(new IOException("offset=%d is outside [%d, %d] of partition=%s"
                     .formatted(offset, state.getStartOffset(), state.getEndOffset(), state.getPartitionId())));
         }
-        return owner.encodeSnapshot(state.getProducers().takeSnapshot(offset, state.getHighWatermark()), maxBatchCount);
+        return owner.encodeSnapshot(
+                state.getProducers()
+                        .takeSnapshot(offset, state.getHighWatermark())
+                        .withOpenTransactions(state.getTransactions().listOpenTransactions(offset)),
+                maxBatchCount);
     }
 
     @Override
@@ -346,7 +357,9 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         flusher.addUnflushedBatch(this, sizeBytes);
         tailIndex.addBatch(position, state.getEndOffset(), cachedPosition);
         state.addBatch(buffer, index, config.segmentFiles().indexIntervalBytes());
-        producers.addBatch(state, buffer, index);
+        if (!RecordBatches.isControlBatch(buffer, index)) {
+            producers.addBatch(state, buffer, index);
+        }
         owner.addLogBytes(sizeBytes);
     }
 
@@ -367,16 +380,16 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
                 deleteFiles(state.truncateTo(truncate.position(), truncate.reopened()), false);
                 lowerSyncedPosition(getEndPosition());
             }
-            case LogChange.Reset(LogPosition position, ProducerTable table) -> {
+            case LogChange.Reset(LogPosition position, ProducerState producerState) -> {
                 cutTailIndex(0);
-                deleteFiles(state.resetTo(position, table), false);
+                deleteFiles(state.resetTo(position, producerState), false);
                 lowerSyncedPosition(LogPosition.EMPTY);
             }
             case LogChange.DeleteSegments(long offset) -> deleteFiles(state.removeSegmentsBelow(offset), true);
             case LogChange.Delete() -> {
                 cutTailIndex(0);
                 markDeleted();
-                deleteFiles(state.resetTo(LogPosition.EMPTY, new ProducerTable()), false);
+                deleteFiles(state.resetTo(LogPosition.EMPTY, new ProducerState(new ProducerTable())), false);
             }
         }
         owner.addLogBytes(state.getSizeBytes() - previousBytes);

@@ -7,8 +7,9 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.IdCodec;
+import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.storage.producer.ProducerCodec;
-import io.tierlog.storage.producer.ProducerTable;
+import io.tierlog.storage.producer.ProducerState;
 import io.tierlog.storage.segment.SegmentSummary;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ sealed interface LogChange {
     /** See {@link LogState#truncateTo}. */
     record Truncate(LogPosition position, @Nullable SegmentSummary reopened) implements LogChange {}
 
-    record Reset(LogPosition position, ProducerTable producers) implements LogChange {}
+    record Reset(LogPosition position, ProducerState producers) implements LogChange {}
 
     record DeleteSegments(long offset) implements LogChange {}
 
@@ -47,9 +48,13 @@ sealed interface LogChange {
                     reopened.writeTo(output);
                 }
             }
-            case Reset(LogPosition position, ProducerTable producers) -> {
+            case Reset(LogPosition position, ProducerState producers) -> {
                 writePosition(output.writeByte(8), position);
-                producers.takeSnapshot(Long.MAX_VALUE, position.endOffset()).writeTo(output);
+                producers
+                        .table()
+                        .takeSnapshot(Long.MAX_VALUE, position.endOffset())
+                        .writeTo(output);
+                OpenTransaction.writeList(output, producers.openTransactions());
             }
             case DeleteSegments(long offset) -> output.writeByte(6).writeLong(offset);
             case Delete() -> output.writeByte(7);
@@ -66,10 +71,10 @@ sealed interface LogChange {
             case 2 -> new EpochMarker(input.readInt());
             case 3 -> new CloseSegment();
             case 4 -> new Truncate(readPosition(input), input.readBoolean() ? SegmentSummary.readFrom(input) : null);
-            case 5 -> new Reset(readPosition(input), ProducerCodec.readTable(input, 1));
+            case 5 -> new Reset(readPosition(input), ProducerCodec.readState(input, 1));
             case 6 -> new DeleteSegments(input.readLong());
             case 7 -> new Delete();
-            case 8 -> new Reset(readPosition(input), ProducerCodec.readTable(input, ProducerCodec.VERSION));
+            case 8 -> new Reset(readPosition(input), ProducerCodec.readState(input, ProducerCodec.VERSION));
             case 9 -> new HighWatermark(input.readLong());
             default -> throw new CorruptDataException("A log change has an unknown type=" + type);
         };

@@ -11,8 +11,10 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.producer.ProducerCodec;
 import io.tierlog.storage.producer.ProducerSnapshot;
+import io.tierlog.storage.producer.ProducerState;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.producer.ShardProducers;
+import io.tierlog.storage.producer.TransactionIndex;
 import io.tierlog.storage.segment.SegmentFile;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ public final class LogState implements ShardProducers.TableOwner {
     private final List<Segment> segments = new ArrayList<>();
     private final List<LocalSegment> segmentsView = Collections.unmodifiableList(segments);
     private List<EpochStart> epochs = List.of();
+    private final TransactionIndex transactions = new TransactionIndex(this::getHighWatermark);
     private ProducerTable producers = new ProducerTable();
     private int lastEpoch = LogPosition.NO_EPOCH;
     private long endOffset;
@@ -57,6 +60,9 @@ public final class LogState implements ShardProducers.TableOwner {
             boolean isClosed = input.readBoolean();
             state.addSegment(fileId, SegmentSummary.readFrom(input), isClosed);
         }
+        if (version > 1) {
+            state.transactions.readFrom(input);
+        }
         state.producers = ProducerCodec.readTable(input, version);
         return state;
     }
@@ -82,6 +88,7 @@ public final class LogState implements ShardProducers.TableOwner {
             segment.getSummary()
                     .writeTo(output.writeLong(segment.getFile().getFileId()).writeBoolean(segment.isClosed()));
         }
+        transactions.writeTo(output);
         return producers.takeSnapshot(endOffset, highWatermark);
     }
 
@@ -104,6 +111,10 @@ public final class LogState implements ShardProducers.TableOwner {
     @Override
     public ProducerTable getProducers() {
         return producers;
+    }
+
+    TransactionIndex getTransactions() {
+        return transactions;
     }
 
     int getLastEpoch() {
@@ -167,6 +178,9 @@ public final class LogState implements ShardProducers.TableOwner {
         segment.getSummary().addBatch(buffer, index, indexIntervalBytes);
         endOffset = segment.getEndOffset();
         sizeBytes += RecordBatches.getSizeBytes(buffer, index);
+        if (RecordBatches.isTransactional(buffer, index)) {
+            transactions.addBatch(buffer, index, segment.getStartOffset());
+        }
     }
 
     void closeLastSegment() {
@@ -210,15 +224,17 @@ public final class LogState implements ShardProducers.TableOwner {
         setEpochs(getEpochsUpTo(position));
         endOffset = position.endOffset();
         highWatermark = Math.min(highWatermark, endOffset);
+        transactions.truncateAt(endOffset);
         producers.truncateAt(endOffset, highWatermark);
         return removed;
     }
 
     /** Restarts the log and returns the removed segments. */
-    List<Segment> resetTo(LogPosition position, ProducerTable newProducers) {
+    List<Segment> resetTo(LogPosition position, ProducerState producerState) {
         endOffset = position.endOffset();
         highWatermark = endOffset;
-        producers = newProducers;
+        producers = producerState.table();
+        transactions.resetTo(producerState.openTransactions());
         setEpochs(
                 position.epoch() == LogPosition.NO_EPOCH
                         ? List.of()
@@ -241,6 +257,7 @@ public final class LogState implements ShardProducers.TableOwner {
         List<Segment> removed = removeSegments(0, countClosedSegmentsBelow(offset));
         long startOffset = getStartOffset();
         highWatermark = Math.max(highWatermark, startOffset);
+        transactions.removeMarkersBelow(startOffset);
         int firstIndex = 0;
         while (firstIndex + 1 < epochs.size() && epochs.get(firstIndex + 1).startOffset() < startOffset) {
             firstIndex++;

@@ -6,6 +6,7 @@ import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.storage.producer.BatchEntries.Batch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,15 +30,20 @@ public final class ProducerCodec {
     private ProducerCodec() {}
 
     /** Decodes the result of {@link ProducerSnapshot#encodeSnapshot}; an empty array means no producers. */
-    public static ProducerTable decodeSnapshot(byte[] snapshot) throws IOException {
+    public static ProducerState decodeSnapshot(byte[] snapshot) throws IOException {
         if (snapshot.length == 0) {
-            return new ProducerTable();
+            return new ProducerState(new ProducerTable());
         }
         BlobFormat.Blob blob = SNAPSHOT_FORMAT.decode(snapshot, "of a log reset");
         return Decoder.decodeAll(
                 SNAPSHOT_FORMAT.name(),
                 Unpooled.wrappedBuffer(blob.payload()),
-                input -> readTable(input, blob.version()));
+                input -> readState(input, blob.version()));
+    }
+
+    /** Reads a table and, from version 2 on, the open transactions that follow it. */
+    public static ProducerState readState(ByteBuf input, int version) throws CorruptDataException {
+        return new ProducerState(readTable(input, version), version == 1 ? List.of() : OpenTransaction.readList(input));
     }
 
     public static ProducerTable readTable(ByteBuf input, int version) throws CorruptDataException {

@@ -3,7 +3,9 @@ package io.tierlog.storage.producer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tierlog.common.transaction.OpenTransaction;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -17,13 +19,26 @@ public final class ProducerSnapshot {
     private final long endOffset;
     private final long highWatermark;
     private final SnapshotHeader header;
+    private final List<OpenTransaction> openTransactions;
 
-    ProducerSnapshot(BatchEntries entries, int entryCount, long endOffset, long highWatermark, SnapshotHeader header) {
+    ProducerSnapshot(
+            BatchEntries entries,
+            int entryCount,
+            long endOffset,
+            long highWatermark,
+            SnapshotHeader header,
+            List<OpenTransaction> openTransactions) {
         this.entries = entries;
         this.entryCount = entryCount;
         this.endOffset = endOffset;
         this.highWatermark = highWatermark;
         this.header = header;
+        this.openTransactions = openTransactions;
+    }
+
+    /** Returns a snapshot whose {@link #encodeSnapshot} includes {@code transactions}. */
+    public ProducerSnapshot withOpenTransactions(List<OpenTransaction> transactions) {
+        return new ProducerSnapshot(entries, entryCount, endOffset, highWatermark, header, transactions);
     }
 
     /** Returns the number of entries that an encoding visits. */
@@ -35,6 +50,7 @@ public final class ProducerSnapshot {
     public byte[] encodeSnapshot(int maxBatchCount) {
         ByteBuf output = Unpooled.buffer();
         writeTo(output, maxBatchCount);
+        OpenTransaction.writeList(output, openTransactions);
         return ProducerCodec.SNAPSHOT_FORMAT.encode(ByteBufUtil.getBytes(output));
     }
 

@@ -62,7 +62,8 @@ public final class ProducerTable {
                 entryCount,
                 endOffset,
                 highWatermark,
-                new SnapshotHeader(highestExpiredId, lastLogAppendTimeMs, appendTimes.listRanges(0, endOffset)));
+                new SnapshotHeader(highestExpiredId, lastLogAppendTimeMs, appendTimes.listRanges(0, endOffset)),
+                List.of());
     }
 
     /** Returns the highest log append time that a batch of this partition has had, or -1. A truncation does not lower it. */

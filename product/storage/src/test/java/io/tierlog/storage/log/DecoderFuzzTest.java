@@ -10,9 +10,11 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.TestBatches;
+import io.tierlog.storage.producer.ProducerState;
 import io.tierlog.storage.producer.ShardProducers;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.io.IOException;
@@ -42,7 +44,9 @@ class DecoderFuzzTest {
                 new LogChange.Create(state.getPartitionId()),
                 new LogChange.Truncate(
                         new LogPosition(1, 6), state.getLastSegment().getSummary()),
-                new LogChange.Reset(new LogPosition(1, 6), state.getProducers()));
+                new LogChange.Reset(
+                        new LogPosition(1, 6),
+                        new ProducerState(state.getProducers(), List.of(new OpenTransaction(7, (short) 1, 3)))));
         FuzzRunner.runSeeds(20_000, seed -> {
             SplittableRandom random = new SplittableRandom(seed);
             decodeMutation(checkpoint, random, input -> Checkpoint.readFrom(input, 2, LOGS_DIRECTORY));

@@ -93,7 +93,8 @@ class ProducerTableTest {
         }
         assertThat(checkSequence(7, 0, 0, 1)).isEqualTo(new AppendedBatch(0, 1, 0));
         log.highWatermark = 20;
-        log.table = ProducerCodec.decodeSnapshot(log.encodeSnapshot(log.endOffset));
+        log.table =
+                ProducerCodec.decodeSnapshot(log.encodeSnapshot(log.endOffset)).table();
         assertRefused(7, 0, 0, Errors.DUPLICATE_SEQUENCE_NUMBER);
         assertRefused(7, 0, 14, Errors.DUPLICATE_SEQUENCE_NUMBER);
         assertThat(checkSequence(7, 0, 20, 1)).isEqualTo(new AppendedBatch(20, 21, 0));
@@ -184,7 +185,8 @@ class ProducerTableTest {
             appendBatch(7, 0, sequence, 1);
             log.highWatermark = log.endOffset;
         }
-        log.table = ProducerCodec.decodeSnapshot(log.encodeSnapshot(log.endOffset));
+        log.table =
+                ProducerCodec.decodeSnapshot(log.encodeSnapshot(log.endOffset)).table();
 
         assertRefused(7, 0, 100, Errors.DUPLICATE_SEQUENCE_NUMBER);
         assertRefused(7, 0, 99, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -218,7 +220,8 @@ class ProducerTableTest {
             log.table.addBatch(batch, 0, offset, 0, 1);
         }
         log.highWatermark = 1_500_000;
-        ProducerTable restored = ProducerCodec.decodeSnapshot(log.encodeSnapshot(1_500_000));
+        ProducerTable restored =
+                ProducerCodec.decodeSnapshot(log.encodeSnapshot(1_500_000)).table();
 
         assertThat(LongStream.range(50_000, 300_000)).allMatch(restored::containsProducer);
         assertThat(restored.containsProducer(0)).isFalse();
@@ -237,7 +240,7 @@ class ProducerTableTest {
         appendBatch(6000, 0, 0, 1);
 
         byte[] encoded = snapshot.encodeSnapshot(100);
-        log.table = ProducerCodec.decodeSnapshot(encoded);
+        log.table = ProducerCodec.decodeSnapshot(encoded).table();
 
         assertThat(encoded.length).isLessThan(1000);
         assertThat(checkSequence(4990, 0, 0, 1)).isEqualTo(new AppendedBatch(4990, 4991, 0));
@@ -261,7 +264,8 @@ class ProducerTableTest {
         payload.writeLong(40).writeLong(456).writeInt(20).writeInt(4).writeShort(1);
         payload.writeLong(60).writeLong(789).writeInt(25).writeInt(0).writeShort(1);
         log.table = ProducerCodec.decodeSnapshot(
-                new BlobFormat("snapshot", 0x544C5053, 1).encode(ByteBufUtil.getBytes(payload)));
+                        new BlobFormat("snapshot", 0x544C5053, 1).encode(ByteBufUtil.getBytes(payload)))
+                .table();
         log.highWatermark = 61;
 
         assertThat(checkSequence(8, 0, 0, 2)).isEqualTo(new AppendedBatch(50, 52, 123));
@@ -283,7 +287,8 @@ class ProducerTableTest {
         }
         byte[] expected = log.table.takeSnapshot(log.endOffset, log.endOffset).encodeSnapshot(100);
         for (int offset = 0; offset <= batches.size(); offset++) {
-            ProducerTable rebuilt = ProducerCodec.decodeSnapshot(log.encodeSnapshot(offset));
+            ProducerTable rebuilt =
+                    ProducerCodec.decodeSnapshot(log.encodeSnapshot(offset)).table();
             for (ByteBuf batch : batches.subList(offset, batches.size())) {
                 rebuilt.addBatch(batch, 0, offset, ProducerTable.UNKNOWN_TIME, 1);
             }

@@ -1,11 +1,11 @@
 package io.tierlog.tiering.context;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.SortedLists;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.ObjectKeys;
-import io.tierlog.objectformat.SortedLists;
 import io.tierlog.storage.LocalSegment;
 import java.util.List;
 import java.util.UUID;

@@ -2,12 +2,12 @@ package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.SortedLists;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.Chunk;
 import io.tierlog.objectformat.SegmentFooter;
-import io.tierlog.objectformat.SortedLists;
 import io.tierlog.tiering.read.ChunkCache.ChunkKey;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.BlockCodec;
@@ -94,6 +95,13 @@ public final class ColdReads {
                 .thenApply(entries -> Optional.ofNullable(RemoteChain.findEntry(entries, offset)));
     }
 
+    /** Returns, by marker offset, the aborted transactions of {@code chain} that overlap {@code range} and end below {@code markerEndOffset}. */
+    public CompletableFuture<List<AbortedTransaction>> findAbortedTransactions(
+            RemoteChain chain, OffsetRange range, long markerEndOffset, String clientKey) {
+        return Futures.startOn(
+                loop,
+                new AbortedTransactionSearch(catalog, chain, range, markerEndOffset, clientKey)::findTransactions);
+    }
     /** Returns a reader that bypasses the caches, and takes its share of the budgets as {@code clientKey}. */
     public ObjectReader createObjectReader(String clientKey) {
         return new ObjectReader() {

@@ -2,6 +2,7 @@ package io.tierlog.tiering.upload;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.io.Futures;
+import io.tierlog.common.transaction.SegmentTransactions;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.SegmentEncoder;
@@ -59,13 +60,14 @@ final class SegmentTransfer implements ObjectContent {
         long batchBytes = segment.getSizeBytes();
         int dataEpoch = segment.getEpoch();
         long checksum = segment.getChecksum();
+        SegmentTransactions transactions = log.getTransactions().describeSegment(segment);
         CompletableFuture<SegmentEncoder.Source> source = log.openSegment(segment, endOffset)
                 .thenCombine(
                         repairInputs == null
                                 ? log.readProducerSnapshot(endOffset, computeSnapshotBatchCount(batchBytes))
                                 : CompletableFuture.completedFuture(repairInputs.producerSnapshot()),
                         (reader, snapshot) -> new SegmentEncoder.Source(
-                                reader::readBatches, endOffset, dataEpoch, checksum, snapshot));
+                                reader::readBatches, endOffset, dataEpoch, checksum, snapshot, transactions));
         return Futures.completeOn(replica.getEventLoop(), source).thenCompose(openedSource -> {
             SegmentTransfer transfer = new SegmentTransfer(resources, replica, upload, openedSource, repairInputs);
             return ObjectTransfer.transferObject(
@@ -73,7 +75,7 @@ final class SegmentTransfer implements ObjectContent {
                             replica,
                             upload,
                             transfer,
-                            SegmentEncoder.computeMaxObjectBytes(batchBytes, openedSource.producerSnapshot().length))
+                            SegmentEncoder.computeMaxObjectBytes(batchBytes, openedSource))
                     .thenApply(_ -> transfer.finishTransfer());
         });
     }

@@ -1,4 +1,4 @@
-package io.tierlog.objectformat;
+package io.tierlog.common;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
