@@ -103,7 +103,8 @@ final class ActiveController implements BucketJobs.Host {
                         detector::hasRecentHeartbeat,
                         detector::cannotReach,
                         logReports,
-                        clusterClock::getMaxTimeMs),
+                        clusterClock::getMaxTimeMs,
+                        config.deletionDelay().toMillis()),
                 owner::restartLeadership);
         this.synchronizer = new SessionSynchronizer(
                 history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);

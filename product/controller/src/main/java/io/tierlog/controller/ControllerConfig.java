@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param preferredLeaderDelay how long no broker must have changed before leadership returns to preferred replicas
  * @param maxProposalsPerEntry the number of requests and decisions that one entry holds at most
  * @param deltaHistoryBytes the recent entries that are kept for brokers; one that is further behind gets a snapshot
+ * @param deletionDelay how long a topic deletion, a lowered retention or a DeleteRecords request can be undone
  */
 public record ControllerConfig(
         Endpoint listenAddress,
@@ -24,14 +25,19 @@ public record ControllerConfig(
         int maxProposalsPerEntry,
         int deltaHistoryBytes,
         int snapshotChunkBytes,
-        BucketConfig bucket) {
+        BucketConfig bucket,
+        Duration deletionDelay) {
     public static ControllerConfig createDefault(Endpoint listenAddress) {
-        return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20);
+        return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20, Duration.ZERO);
     }
 
     /** Returns the default timeouts with other size limits. */
     public static ControllerConfig createWithSizes(
-            Endpoint listenAddress, int maxProposalsPerEntry, int deltaHistoryBytes, int snapshotChunkBytes) {
+            Endpoint listenAddress,
+            int maxProposalsPerEntry,
+            int deltaHistoryBytes,
+            int snapshotChunkBytes,
+            Duration deletionDelay) {
         return new ControllerConfig(
                 listenAddress,
                 Duration.ofSeconds(1),
@@ -41,6 +47,7 @@ public record ControllerConfig(
                 maxProposalsPerEntry,
                 deltaHistoryBytes,
                 snapshotChunkBytes,
-                BucketConfig.DEFAULT);
+                BucketConfig.DEFAULT,
+                deletionDelay);
     }
 }

@@ -83,6 +83,7 @@ final class PeriodicDecisions {
     private void decideTick(EntryBuilder entry) {
         entry.advanceClusterTime(clusterClock.advanceTime());
         entry.recordCommittedLogs();
+        entry.purgeDueDeletions();
         entry.growOffsetsTopic();
         if (entry.getImage().brokers().keySet().stream().anyMatch(detector::isLongUnavailable)) {
             entry.electWithoutUnavailableReplicas(detector::isLongUnavailable);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -96,6 +97,19 @@ final class ImageBuilder {
             case MetadataRecord.PartitionsAdded added ->
                 addPartitions(getTopic(added.topicId()), added.states(), added.reservedEndOffset());
             case MetadataRecord.TopicDeleted deleted -> deleteTopic(getTopic(deleted.topicId()));
+            case MetadataRecord.TopicVisibilityChanged(UUID topicId, String name, long purgeTimeMs) -> {
+                firstTrackedProducerId = nextProducerId;
+                setTopic(getTopic(topicId).withVisibility(name, purgeTimeMs));
+            }
+            case MetadataRecord.PreviousRetentionChanged changed ->
+                setTopic(getTopic(changed.topicId()).withPreviousRetention(changed.retention()));
+            case MetadataRecord.HiddenRangesChanged changed ->
+                changeRemoteLog(
+                        changed.partitionId(), log -> log.setHiddenRanges(changed.logStartOffset(), changed.ranges()));
+            case MetadataRecord.HoldCreated(UUID topicId, Hold hold) ->
+                changeHolds(topicId, holds -> Stream.concat(holds, Stream.of(hold)));
+            case MetadataRecord.HoldDeleted(UUID topicId, String name) ->
+                changeHolds(topicId, holds -> holds.filter(hold -> !hold.name().equals(name)));
             case MetadataRecord.PartitionChanged changed -> changeState(changed.partitionId(), changed.state());
             case MetadataRecord.UploadBegun begun ->
                 changeRemoteLog(begun.partitionId(), log -> log.beginUpload(begun.upload()));
@@ -155,18 +169,40 @@ final class ImageBuilder {
 
     private void changeTopic(UUID topicId, String name, TopicConfig config) {
         Topic topic = topics.get(topicId);
-        if (topic == null) {
-            topicIdsByName = topicIdsByName.plus(name, topicId);
-        } else if (!topic.name().equals(name)) {
-            topicIdsByName = topicIdsByName.minus(topic.name()).plus(name, topicId);
+        setTopic(topic == null ? new Topic(topicId, name, config, List.of()) : topic.withSettings(name, config));
+    }
+
+    private void changeHolds(UUID topicId, UnaryOperator<Stream<Hold>> change) {
+        Topic topic = getTopic(topicId);
+        setTopic(topic.withHolds(change.apply(topic.holds().stream()).toList()));
+    }
+
+    private void setTopic(Topic topic) {
+        Topic previous = topics.get(topic.topicId());
+        if (previous == null
+                || previous.isDeleted() != topic.isDeleted()
+                || !previous.name().equals(topic.name())) {
+            topicIdsByName = previous == null ? topicIdsByName : topicIdsByName.minus(previous.name());
+            topicIdsByName = topic.isDeleted() ? topicIdsByName : topicIdsByName.plus(topic.name(), topic.topicId());
         }
-        topicListener.accept(topicId);
-        topics = topics.plus(topicId, new Topic(topicId, name, config, topic == null ? List.of() : topic.partitions()));
+        topicListener.accept(topic.topicId());
+        topics = topics.plus(topic.topicId(), topic);
     }
 
     private void addPartitions(Topic topic, List<PartitionState> states, long reservedEndOffset) {
         RemoteLog remoteLog = new RemoteLog(
-                0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0, reservedEndOffset, null);
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                reservedEndOffset,
+                List.of(),
+                null);
         List<Partition> partitions =
                 states.stream().map(state -> new Partition(state, remoteLog)).toList();
         setPartitions(
@@ -246,7 +282,6 @@ final class ImageBuilder {
     }
 
     private void setPartitions(Topic topic, List<Partition> partitions) {
-        topicListener.accept(topic.topicId());
-        topics = topics.plus(topic.topicId(), new Topic(topic.topicId(), topic.name(), topic.config(), partitions));
+        setTopic(topic.withPartitions(partitions));
     }
 }

@@ -112,6 +112,25 @@ public record MetadataImage(
         return brokers.get(brokerId);
     }
 
+    /** Returns the topics that clients may see, in the order of the ids. */
+    public List<Topic> listVisibleTopics() {
+        return topics.values().stream().filter(topic -> !topic.isDeleted()).toList();
+    }
+
+    /** Returns null for a deleted topic too. Whatever answers a client uses this method. */
+    public @Nullable Topic getVisibleTopic(UUID topicId) {
+        Topic topic = topics.get(topicId);
+        return topic == null || topic.isDeleted() ? null : topic;
+    }
+
+    /** Like {@link #getTopic(String)}, but it also resolves a {@link DeletedTopicName}, for operators. */
+    public @Nullable Topic getVisibleOrDeletedTopic(String name) {
+        DeletedTopicName deletedName = DeletedTopicName.parseName(name);
+        Topic topic = deletedName == null ? getTopic(name) : topics.get(deletedName.topicId());
+        return topic != null && topic.name().equals(name) ? topic : null;
+    }
+
+    /** Also returns a deleted topic that is not purged yet. {@link #topicIdsByName} has no such topic. */
     public @Nullable Topic getTopic(UUID topicId) {
         return topics.get(topicId);
     }

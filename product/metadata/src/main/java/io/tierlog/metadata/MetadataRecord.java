@@ -52,6 +52,20 @@ public sealed interface MetadataRecord {
         }
     }
 
+    /** Hides a deleted topic under a {@link DeletedTopicName}, or with {@link Topic#NOT_DELETED} makes it visible again. */
+    record TopicVisibilityChanged(UUID topicId, String name, long purgeTimeMs) implements MetadataRecord {}
+
+    /** Sets {@link Topic#previousRetention}. */
+    record PreviousRetentionChanged(UUID topicId, @Nullable PreviousRetention retention) implements MetadataRecord {}
+
+    /** Sets the log start offset and {@link RemoteLog#hiddenRanges}, and queues what lies wholly below both. */
+    record HiddenRangesChanged(PartitionId partitionId, long logStartOffset, List<HiddenRange> ranges)
+            implements MetadataRecord {}
+
+    record HoldCreated(UUID topicId, Hold hold) implements MetadataRecord {}
+
+    record HoldDeleted(UUID topicId, String name) implements MetadataRecord {}
+
     /** Removes a topic and queues all of its objects for deletion. */
     record TopicDeleted(UUID topicId) implements MetadataRecord {}
 

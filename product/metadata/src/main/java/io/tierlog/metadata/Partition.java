@@ -7,6 +7,6 @@ public record Partition(PartitionState state, RemoteLog remoteLog) {
      * their writer had read, which excludes a log from before a recovery.
      */
     public long findObsoleteEndOffset(int lastEpoch) {
-        return lastEpoch < state.resetEpoch() ? remoteLog.logStartOffset() : remoteLog.getObsoleteEndOffset();
+        return lastEpoch < state.resetEpoch() ? remoteLog.getRetainedStartOffset() : remoteLog.getObsoleteEndOffset();
     }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     were deleted after the snapshot that a restore used
  * @param reservedEndOffset the exclusive limit of the offsets that leaders may assign, or {@link #NO_RESERVATION}
  * @param compaction null until the first compaction
+ * @param hiddenRanges the records directly below {@code logStartOffset} that an undelete can make visible, in offset order
  */
 public record RemoteLog(
         long logStartOffset,
@@ -35,6 +36,7 @@ public record RemoteLog(
         @AddedField List<RemoteSegment> detachedSegments,
         @AddedField long supersededOffset,
         @AddedField long reservedEndOffset,
+        @AddedField List<HiddenRange> hiddenRanges,
         @AddedField @Nullable CompactionState compaction) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
@@ -53,7 +55,19 @@ public record RemoteLog(
             List<EpochStart> epochs,
             List<OffsetRange> gaps,
             List<OpenUpload> openUploads) {
-        this(logStartOffset, endOffset, pages, segments, epochs, gaps, openUploads, List.of(), 0, NO_RESERVATION, null);
+        this(
+                logStartOffset,
+                endOffset,
+                pages,
+                segments,
+                epochs,
+                gaps,
+                openUploads,
+                List.of(),
+                0,
+                NO_RESERVATION,
+                List.of(),
+                null);
     }
 
     /** Creates a chain that has not been compacted. */
@@ -79,6 +93,7 @@ public record RemoteLog(
                 detachedSegments,
                 supersededOffset,
                 reservedEndOffset,
+                List.of(),
                 null);
     }
 
@@ -89,9 +104,14 @@ public record RemoteLog(
                 : reservedEndOffset;
     }
 
-    /** Returns the offset below which no replica needs the records, because they are deleted or superseded. */
+    /** Returns the earliest offset that is not removed. Records from there to {@code logStartOffset} are only hidden. */
+    public long getRetainedStartOffset() {
+        return hiddenRanges.isEmpty() ? logStartOffset : hiddenRanges.getFirst().startOffset();
+    }
+
+    /** Returns the offset below which no replica needs the records, because they are removed or superseded. */
     public long getObsoleteEndOffset() {
-        return Math.max(logStartOffset, supersededOffset);
+        return Math.max(getRetainedStartOffset(), supersededOffset);
     }
 
     public CompactionState getCompaction() {

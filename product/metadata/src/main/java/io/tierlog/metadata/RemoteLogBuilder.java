@@ -29,6 +29,8 @@ final class RemoteLogBuilder {
     private List<RemoteSegment> detachedSegments;
     private long supersededOffset;
     private long reservedEndOffset;
+    private List<HiddenRange> hiddenRanges;
+    private long retainedStartOffset;
     private @Nullable CompactionState compaction;
 
     RemoteLogBuilder(RemoteLog log, BiConsumer<Target, Reason> deletionSink) {
@@ -43,6 +45,8 @@ final class RemoteLogBuilder {
         detachedSegments = log.detachedSegments();
         supersededOffset = log.supersededOffset();
         reservedEndOffset = log.reservedEndOffset();
+        hiddenRanges = log.hiddenRanges();
+        retainedStartOffset = log.getRetainedStartOffset();
         compaction = log.compaction();
     }
 
@@ -58,6 +62,7 @@ final class RemoteLogBuilder {
                 removeElements(detachedSegments, segment -> segment.startOffset() < endOffset),
                 supersededOffset,
                 reservedEndOffset,
+                hiddenRanges,
                 compaction);
     }
 
@@ -110,7 +115,7 @@ final class RemoteLogBuilder {
         endOffset = end.endOffset();
         abortUploads(upload -> upload.kind() == OpenUpload.Kind.SEGMENT && upload.startOffset() < endOffset);
         // DeleteRecords may have moved the log start offset past this segment already.
-        removeEntriesBelow(logStartOffset, Reason.EXPIRED);
+        removeEntriesBelow(retainedStartOffset, Reason.EXPIRED);
     }
 
     void commitPage(PageReference page, boolean replacesLastPage) {
@@ -123,9 +128,17 @@ final class RemoteLogBuilder {
         segments = removeElements(segments, segment -> segment.endOffset() <= page.endOffset());
     }
 
-    void advanceLogStart(long newStartOffset, long expiredPageBytes) {
-        removeEntriesBelow(newStartOffset, Reason.EXPIRED);
+    void setHiddenRanges(long newStartOffset, List<HiddenRange> ranges) {
+        long newRetainedOffset =
+                ranges.isEmpty() ? newStartOffset : ranges.getFirst().startOffset();
+        removeEntriesBelow(newRetainedOffset, Reason.EXPIRED);
+        retainedStartOffset = newRetainedOffset;
         logStartOffset = newStartOffset;
+        hiddenRanges = ranges;
+    }
+
+    void advanceLogStart(long newStartOffset, long expiredPageBytes) {
+        setHiddenRanges(newStartOffset, List.of());
         if (!pages.isEmpty()
                 && pages.getFirst().startOffset() < newStartOffset
                 && expiredPageBytes > pages.getFirst().expiredBytes()) {
@@ -188,11 +201,11 @@ final class RemoteLogBuilder {
                 segment -> deletionSink.accept(new SingleObject(segment.toUpload()), Reason.TOPIC_DELETED));
     }
 
-    /** Removes what lies wholly below {@code offset}. Page entries up to {@code logStartOffset} were queued before. */
+    /** Removes what lies wholly below {@code offset}. Page entries up to {@code retainedStartOffset} were queued before. */
     private void removeEntriesBelow(long offset, Reason reason) {
         for (PageReference page : pages) {
-            if (page.startOffset() < offset && logStartOffset < offset) {
-                deletionSink.accept(new PageEntries(page, logStartOffset, offset), reason);
+            if (page.startOffset() < offset && retainedStartOffset < offset) {
+                deletionSink.accept(new PageEntries(page, retainedStartOffset, offset), reason);
             }
             if (page.endOffset() <= offset) {
                 deletionSink.accept(new SingleObject(page.toUpload()), reason);

@@ -1,10 +1,27 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.AddedField;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
-/** One topic and its partitions, in index order. */
-public record Topic(UUID topicId, String name, TopicConfig config, List<Partition> partitions) {
+/**
+ * One topic and its partitions, in index order. A deleted topic keeps its replicas and its remote chains until it is purged,
+ * but no client may see it.
+ *
+ * @param name a {@link DeletedTopicName} while the topic is deleted
+ * @param purgeTimeMs the cluster time from which the deleted topic may be removed, or {@link #NOT_DELETED}
+ * @param previousRetention null unless a lowered retention can be undone
+ */
+public record Topic(
+        UUID topicId,
+        String name,
+        TopicConfig config,
+        List<Partition> partitions,
+        @AddedField long purgeTimeMs,
+        @AddedField @Nullable PreviousRetention previousRetention,
+        @AddedField List<Hold> holds) {
+    public static final long NOT_DELETED = 0;
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
 
@@ -13,6 +30,79 @@ public record Topic(UUID topicId, String name, TopicConfig config, List<Partitio
 
     public Topic {
         partitions = PartitionList.copyOf(partitions);
+    }
+
+    /** Creates a topic without a pending deletion and without holds. */
+    public Topic(UUID topicId, String name, TopicConfig config, List<Partition> partitions) {
+        this(topicId, name, config, partitions, NOT_DELETED, null, List.of());
+    }
+
+    public Topic withPartitions(List<Partition> newPartitions) {
+        return new Topic(topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds);
+    }
+
+    Topic withSettings(String newName, TopicConfig newConfig) {
+        return new Topic(topicId, newName, newConfig, partitions, purgeTimeMs, previousRetention, holds);
+    }
+
+    Topic withVisibility(String newName, long newPurgeTimeMs) {
+        return new Topic(topicId, newName, config, partitions, newPurgeTimeMs, previousRetention, holds);
+    }
+
+    Topic withPreviousRetention(@Nullable PreviousRetention retention) {
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, retention, holds);
+    }
+
+    Topic withHolds(List<Hold> newHolds) {
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds);
+    }
+
+    public boolean isDeleted() {
+        return purgeTimeMs != NOT_DELETED;
+    }
+
+    /** Returns the name that clients use, or used before the deletion. ACLs refer to it. */
+    public String getOriginalName() {
+        return DeletedTopicName.getOriginalName(name);
+    }
+
+    /** Returns whether an undelete or a purge would change anything. It visits every partition. */
+    public boolean hasPendingDeletion() {
+        return isDeleted()
+                || previousRetention != null
+                || partitions.stream()
+                        .anyMatch(partition ->
+                                !partition.remoteLog().hiddenRanges().isEmpty());
+    }
+
+    public @Nullable Hold findHold(String holdName) {
+        return holds.stream()
+                .filter(hold -> hold.name().equals(holdName))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the first held offset of a partition, or {@link Long#MAX_VALUE}. */
+    public long findHoldOffset(int partitionIndex) {
+        long offset = Long.MAX_VALUE;
+        for (Hold hold : holds) {
+            offset = Math.min(offset, hold.getStartOffset(partitionIndex));
+        }
+        return offset;
+    }
+
+    /** Returns the offset from which a hold or a possible undelete needs a partition's records, or {@link Long#MAX_VALUE}. */
+    public long computeRemovableEndOffset(int partitionIndex) {
+        RemoteLog log = partitions.get(partitionIndex).remoteLog();
+        return Math.min(
+                findHoldOffset(partitionIndex),
+                isDeleted() || !log.hiddenRanges().isEmpty() ? log.getRetainedStartOffset() : Long.MAX_VALUE);
+    }
+
+    /** Returns whether {@code other} has the same settings, visibility and holds, which every replica applies. */
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
+    public boolean hasSameSettings(Topic other) {
+        return config == other.config && purgeTimeMs == other.purgeTimeMs && holds == other.holds;
     }
 
     /** Returns the indexes of the partitions that were replaced or added since {@code previousPartitions}. */

@@ -98,7 +98,9 @@ record Snapshot(
                 clusterTimeMs,
                 brokers.stream().collect(TreePMap.toTreePMap(BrokerRegistration::brokerId, broker -> broker)),
                 topics.stream().collect(TreePMap.toTreePMap(Topic::topicId, topic -> topic)),
-                topics.stream().collect(TreePMap.toTreePMap(Topic::name, Topic::topicId)),
+                topics.stream()
+                        .filter(topic -> !topic.isDeleted())
+                        .collect(TreePMap.toTreePMap(Topic::name, Topic::topicId)),
                 nextProducerId,
                 firstTrackedProducerId,
                 queue,

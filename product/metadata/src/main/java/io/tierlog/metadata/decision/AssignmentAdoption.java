@@ -4,6 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.AssignmentSnapshot.TopicAssignment;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DeletedTopicName;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
@@ -70,8 +71,16 @@ final class AssignmentAdoption {
     private void adoptTopic(TopicAssignment assignment, Map<PartitionId, PartitionState> changedStates) {
         UUID topicId = assignment.topicId();
         Topic topic = entry.getImage().getTopic(topicId);
+        boolean isDeleted = DeletedTopicName.parseName(assignment.name()) != null;
         if (topic == null || (topic.name().equals(UnknownPartitions.formatTopicName(topicId)) && isUnused(topic))) {
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, claimName(assignment), assignment.config()));
+            if (isDeleted) {
+                new DeletionDecisions(entry).hideTopic(entry.requireTopic(topicId));
+            }
+        } else if (topic.isDeleted() && !isDeleted && isUnused(topic)) {
+            // The topic was undeleted after the snapshot, and may have received records since.
+            entry.addRecord(
+                    new MetadataRecord.TopicVisibilityChanged(topicId, claimName(assignment), Topic.NOT_DELETED));
         }
         List<Partition> knownPartitions = entry.requireTopic(topicId).partitions();
         List<PartitionState> addedStates = new ArrayList<>();
@@ -127,8 +136,7 @@ final class AssignmentAdoption {
             return name;
         }
         if (isUnused(holder)) {
-            entry.addRecord(new MetadataRecord.TopicDeleted(holder.topicId()));
-            entry.getInputs().logReports().removeTopic(holder.topicId());
+            new DeletionDecisions(entry).deleteTopic(holder);
             return name;
         }
         return UnknownPartitions.formatTopicName(assignment.topicId());

@@ -98,7 +98,9 @@ final class CompactionDecisions {
                     Errors.POLICY_VIOLATION,
                     "cleanup.policy of partition %s does not include compact".formatted(partitionId));
         }
-        long limitOffset = log.endOffset();
+        long limitOffset = Math.min(
+                log.endOffset(),
+                entry.requireTopic(partitionId.topicId()).computeRemovableEndOffset(partitionId.index()));
         if (endOffset > limitOffset) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,

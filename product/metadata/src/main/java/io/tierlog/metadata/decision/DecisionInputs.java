@@ -13,15 +13,17 @@ import java.util.random.RandomGenerator;
  * @param cannotReach tests whether the first broker reports that the second one's replication port does not answer. It too
  *     affects only availability
  * @param currentTimeMs the cluster time that a tick would set now; the image's is only that of the last tick
+ * @param deletionDelayMs how long a deletion by an operator can be undone
  */
 public record DecisionInputs(
         RandomGenerator random,
         IntPredicate hasRecentHeartbeat,
         BiPredicate<Integer, Integer> cannotReach,
         LogReports logReports,
-        LongSupplier currentTimeMs) {
-    /** Creates inputs for a caller whose cluster time stands still between its ticks. */
+        LongSupplier currentTimeMs,
+        long deletionDelayMs) {
+    /** Creates inputs for a caller whose cluster time stands still between its ticks, and that deletes without a delay. */
     public DecisionInputs(RandomGenerator random, IntPredicate hasRecentHeartbeat, LogReports logReports) {
-        this(random, hasRecentHeartbeat, (_, _) -> false, logReports, () -> Long.MIN_VALUE);
+        this(random, hasRecentHeartbeat, (_, _) -> false, logReports, () -> Long.MIN_VALUE, 0);
     }
 }

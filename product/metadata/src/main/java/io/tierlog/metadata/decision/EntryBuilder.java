@@ -9,6 +9,7 @@ import io.tierlog.metadata.DeletionQueue;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.PreviousRetention;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -34,6 +35,8 @@ public final class EntryBuilder {
     private final UploadDecisions uploads;
     private final DetachedSegments detachedSegments;
     private final TopicDecisions topics;
+    private final DeletionDecisions deletions;
+    private final HoldDecisions holds;
     private final AccessDecisions access;
     private final TailDecisions tail;
 
@@ -47,7 +50,9 @@ public final class EntryBuilder {
         uploads = new UploadDecisions(entry);
         detachedSegments = new DetachedSegments(entry, uploads);
         recovery = new RecoveryDecisions(entry, elections, checks, detachedSegments);
-        topics = new TopicDecisions(entry);
+        deletions = new DeletionDecisions(entry);
+        holds = new HoldDecisions(entry);
+        topics = new TopicDecisions(entry, deletions);
         access = new AccessDecisions(entry);
         tail = new TailDecisions(entry);
     }
@@ -157,6 +162,11 @@ public final class EntryBuilder {
         new OffsetsTopicGrowth(entry, replicaSets).addReplicas();
     }
 
+    /** Purges the deleted topics and hidden records whose delay has ended. It scans all partitions. */
+    public void purgeDueDeletions() {
+        deletions.purgeDueDeletions();
+    }
+
     /** Removes completed deletions from the queue, and queues aborted uploads for their second pass. */
     public void confirmDeletions(List<Long> deletionIds) {
         List<Long> queuedIds = deletionIds.stream()
@@ -236,10 +246,17 @@ public final class EntryBuilder {
             case ControllerRequest.CommitPage commit ->
                 uploads.commitPage(
                         commit.partitionId(), commit.page(), commit.replacedPageId(), commit.replacementCount());
-            case ControllerRequest.AdvanceLogStart advance -> uploads.advanceLogStart(advance);
+            case ControllerRequest.AdvanceLogStart advance -> {
+                uploads.validateLogStart(advance);
+                deletions.deleteRecords(advance);
+            }
             case ControllerRequest.ExpireSegments expiry -> {
-                RetentionCheck.requireExpired(entry, expiry);
-                uploads.advanceLogStart(expiry.advance());
+                PreviousRetention previous = RetentionCheck.requireExpired(entry, expiry);
+                if (previous == null) {
+                    deletions.removeRecords(expiry.advance());
+                } else {
+                    deletions.hideRecords(expiry.advance(), previous.purgeTimeMs());
+                }
             }
             case ControllerRequest.SkipUploads skip -> uploads.skipUploads(skip);
             case ControllerRequest.SupersedeRecords supersede -> uploads.supersedeRecords(supersede);
@@ -251,6 +268,11 @@ public final class EntryBuilder {
             }
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(alter);
             case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(delete.topicId());
+            case ControllerRequest.UndeleteTopic undelete ->
+                deletions.undeleteTopic(undelete.topicId(), undelete.name());
+            case ControllerRequest.PurgeTopic purge -> deletions.purgeTopic(purge.topicId());
+            case ControllerRequest.CreateHold create -> holds.createHold(create.topicId(), create.hold());
+            case ControllerRequest.DeleteHold delete -> holds.deleteHold(delete.name());
             case ControllerRequest.EnableDeletion _ -> entry.addRecord(new MetadataRecord.DeletionEnabled());
             case ControllerRequest.AlterScramCredential alter ->
                 access.alterCredential(alter.identity(), alter.credential());

@@ -2,6 +2,7 @@ package io.tierlog.metadata.decision;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.TopicNames;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
@@ -55,6 +56,27 @@ final class PendingEntry {
             throw new RequestException(Errors.UNKNOWN_TOPIC_ID, "No topic has topicId=" + topicId);
         }
         return topic;
+    }
+
+    Topic requireVisibleTopic(UUID topicId) {
+        Topic topic = requireTopic(topicId);
+        if (topic.isDeleted()) {
+            throw new RequestException(
+                    Errors.UNKNOWN_TOPIC_ID, "The topic with topicId=%s is deleted".formatted(topicId));
+        }
+        return topic;
+    }
+
+    void requireFreeTopicName(String name) {
+        TopicNames.validateName(name);
+        if (image.getTopic(name) != null) {
+            throw new RequestException(Errors.TOPIC_ALREADY_EXISTS, "Topic '%s' already exists.".formatted(name));
+        }
+    }
+
+    /** Returns the cluster time that a tick would set now. */
+    long getCurrentTimeMs() {
+        return Math.max(image.clusterTimeMs(), inputs.currentTimeMs().getAsLong());
     }
 
     Partition requirePartition(PartitionId partitionId) {

@@ -91,7 +91,7 @@ public final class Restoration {
         List<Partition> partitions = topic.partitions().stream()
                 .map(partition -> restorePartition(partition, topic.config(), generation))
                 .toList();
-        return new Topic(topic.topicId(), topic.name(), topic.config(), partitions);
+        return topic.withPartitions(partitions);
     }
 
     private static Partition restorePartition(Partition partition, TopicConfig config, int generation) {
@@ -110,6 +110,7 @@ public final class Restoration {
                         List.of(),
                         0,
                         RemoteLog.NO_RESERVATION,
+                        log.hiddenRanges(),
                         log.compaction()));
     }
 

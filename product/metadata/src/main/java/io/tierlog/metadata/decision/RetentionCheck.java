@@ -3,12 +3,15 @@ package io.tierlog.metadata.decision;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.PageReference;
+import io.tierlog.metadata.PreviousRetention;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.RetentionLimits;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a leader's retention decision against the controller's state. Commit times never decrease along a chain and the
@@ -17,20 +20,20 @@ import org.apache.kafka.common.protocol.Errors;
 final class RetentionCheck {
     private RetentionCheck() {}
 
-    static void requireExpired(PendingEntry entry, ControllerRequest.ExpireSegments request) {
+    /** Returns the topic's previous retention if that would keep the records, and null for a routine expiry. */
+    static @Nullable PreviousRetention requireExpired(PendingEntry entry, ControllerRequest.ExpireSegments request) {
         PartitionId partitionId = request.advance().partitionId();
         RemoteLog log = entry.requireLeaderEpoch(partitionId, request.advance().leaderEpoch())
                 .remoteLog();
         long offset = request.advance().logStartOffset();
         if (offset <= log.logStartOffset()) {
-            return;
+            return null;
         }
         Topic topic = entry.requireTopic(partitionId.topicId());
         TopicConfig config = topic.config();
         long ageMs = entry.getImage().clusterTimeMs() - findLastCommitTimeMs(log, request);
         long retainedBytes = computeRetainedBytes(log, request);
-        boolean expired = (config.retentionMs() >= 0 && ageMs >= config.retentionMs())
-                || (config.retentionBytes() >= 0 && retainedBytes >= config.retentionBytes());
+        boolean expired = RetentionLimits.fromConfig(config).allowsRemoval(ageMs, retainedBytes);
         if (!expired || !topic.getPolicy().appliesRetention()) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
@@ -43,6 +46,8 @@ final class RetentionCheck {
                                     ageMs,
                                     retainedBytes));
         }
+        PreviousRetention previous = topic.previousRetention();
+        return previous == null || previous.limits().allowsRemoval(ageMs, retainedBytes) ? null : previous;
     }
 
     private static long findLastCommitTimeMs(RemoteLog log, ControllerRequest.ExpireSegments request) {

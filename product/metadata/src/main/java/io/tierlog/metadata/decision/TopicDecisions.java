@@ -4,7 +4,6 @@ import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
-import io.tierlog.common.TopicNames;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
@@ -35,17 +34,19 @@ final class TopicDecisions {
     private static final int DEFAULT_REPLICATION_FACTOR = 3;
 
     private final PendingEntry entry;
+    private final DeletionDecisions deletions;
     private @Nullable ClusterLoad cachedLoad;
 
     /** The topics that {@link #cachedLoad} describes. */
     private @Nullable Map<UUID, Topic> cachedTopics;
 
-    TopicDecisions(PendingEntry entry) {
+    TopicDecisions(PendingEntry entry, DeletionDecisions deletions) {
+        this.deletions = deletions;
         this.entry = entry;
     }
 
     CreatedTopic createTopic(CreateTopic request) {
-        validateName(request.name());
+        entry.requireFreeTopicName(request.name());
         TopicConfig config = TopicConfig.parseSettings(request.settings());
         List<List<Integer>> assignments = request.assignments();
         int partitionCount = request.partitionCount();
@@ -83,7 +84,7 @@ final class TopicDecisions {
     }
 
     void createPartitions(CreatePartitions request) {
-        Topic topic = entry.requireTopic(request.topicId());
+        Topic topic = entry.requireVisibleTopic(request.topicId());
         if (topic.getPolicy().internal()) {
             throw new RequestException(
                     Errors.INVALID_TOPIC_EXCEPTION,
@@ -112,7 +113,7 @@ final class TopicDecisions {
     }
 
     void alterSettings(AlterTopicSettings request) {
-        Topic topic = entry.requireTopic(request.topicId());
+        Topic topic = entry.requireVisibleTopic(request.topicId());
         Map<String, String> settings = new TreeMap<>();
         if (!request.replaceAll()) {
             settings.putAll(topic.config().explicitSettings());
@@ -122,25 +123,19 @@ final class TopicDecisions {
         TopicConfig config = TopicConfig.parseSettings(settings);
         if (!request.validateOnly() && !config.equals(topic.config())) {
             entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), config));
+            deletions.recordRetentionChange(topic, config);
         }
     }
 
     void deleteTopic(UUID topicId) {
-        Topic topic = entry.requireTopic(topicId);
+        Topic topic = entry.requireVisibleTopic(topicId);
         if (topic.getPolicy().internal()) {
             throw new RequestException(
                     Errors.INVALID_TOPIC_EXCEPTION,
                     "Cannot delete %s, which holds the committed offsets of all groups".formatted(topic.name()));
         }
-        entry.addRecord(new MetadataRecord.TopicDeleted(topicId));
-        entry.getInputs().logReports().removeTopic(topicId);
-    }
-
-    private void validateName(String name) {
-        TopicNames.validateName(name);
-        if (entry.getImage().getTopic(name) != null) {
-            throw new RequestException(Errors.TOPIC_ALREADY_EXISTS, "Topic '%s' already exists.".formatted(name));
-        }
+        HoldDecisions.requireNoHold(topic);
+        deletions.deleteTopic(topic);
     }
 
     private List<PartitionState> createStates(
@@ -164,7 +159,7 @@ final class TopicDecisions {
                         || replicaCount > MetadataLimits.MAX_REPLICA_COUNT)) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
-                    "With %d more partitions the cluster would have %d partitions and %d replicas; the limits are %d and %d"
+                    "With %d more partitions the cluster would have %d partitions and %d replicas; the limits are %d and %d. Deleted topics count until they are purged"
                             .formatted(
                                     addedCount,
                                     partitionCount,

@@ -118,9 +118,7 @@ final class UploadDecisions {
      * times never decrease along a chain, because a page expires by the time of its last entry.
      */
     long computeCommitTimeMs(RemoteLog log) {
-        long timeMs = Math.max(
-                entry.getImage().clusterTimeMs(),
-                entry.getInputs().currentTimeMs().getAsLong());
+        long timeMs = entry.getCurrentTimeMs();
         if (!log.segments().isEmpty()) {
             return Math.max(timeMs, log.segments().getLast().commitTimeMs());
         }
@@ -169,7 +167,7 @@ final class UploadDecisions {
                 replacedPage != null));
     }
 
-    void advanceLogStart(AdvanceLogStart request) {
+    void validateLogStart(AdvanceLogStart request) {
         RemoteLog log = entry.requireLeaderEpoch(request.partitionId(), request.leaderEpoch())
                 .remoteLog();
         long offset = request.logStartOffset();
@@ -182,13 +180,6 @@ final class UploadDecisions {
                         "logStartOffset=%d is above every offset that partition %s can have assigned"
                                 .formatted(offset, request.partitionId()));
             }
-        }
-        boolean updatesExpiredBytes = offset == log.logStartOffset()
-                && !log.pages().isEmpty()
-                && request.expiredPageBytes() > log.pages().getFirst().expiredBytes();
-        if (offset > log.logStartOffset() || updatesExpiredBytes) {
-            entry.addRecord(
-                    new MetadataRecord.LogStartAdvanced(request.partitionId(), offset, request.expiredPageBytes()));
         }
     }
 

@@ -4,6 +4,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
@@ -149,8 +150,8 @@ public sealed interface ControllerRequest<R> {
             implements ControllerRequest<Done> {}
 
     /**
-     * Raises the log start offset, for DeleteRecords or an internal topic, and queues the segments and pages wholly below it for
-     * deletion. Rejected unless {@code leaderEpoch} is current. {@code expiredPageBytes} is the new {@link
+     * Raises the log start offset, for DeleteRecords or an internal topic. The records of a user topic are first only
+     * hidden. Rejected if a hold covers one, or unless {@code leaderEpoch} is current. {@code expiredPageBytes} is the new {@link
      * PageReference#expiredBytes} of the page that contains the offset, or -1 if that is unknown.
      */
     record AdvanceLogStart(PartitionId partitionId, int leaderEpoch, long logStartOffset, long expiredPageBytes)
@@ -206,7 +207,19 @@ public sealed interface ControllerRequest<R> {
             boolean validateOnly)
             implements ControllerRequest<CreatedTopic> {}
 
+    /** Hides a topic for {@code deletion.delay.ms}. Rejected if it has a hold. */
     record DeleteTopic(UUID topicId) implements ControllerRequest<Done> {}
+
+    /** Undoes a topic's deletion, lowered retention and DeleteRecords requests. A deleted topic gets {@code name}. */
+    record UndeleteTopic(UUID topicId, String name) implements ControllerRequest<Done> {}
+
+    /** Removes what {@link UndeleteTopic} would make visible. Idempotent; rejected if a hold covers any of it. */
+    record PurgeTopic(UUID topicId) implements ControllerRequest<Done> {}
+
+    /** Idempotent; rejected if a different hold has the same name. */
+    record CreateHold(UUID topicId, Hold hold) implements ControllerRequest<Done> {}
+
+    record DeleteHold(String name) implements ControllerRequest<Done> {}
 
     /** Raises the partition count to {@code partitionCount}; {@code assignments} is empty unless explicit. */
     record CreatePartitions(UUID topicId, int partitionCount, List<List<Integer>> assignments, boolean validateOnly)

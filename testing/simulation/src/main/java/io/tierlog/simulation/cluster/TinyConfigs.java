@@ -82,6 +82,6 @@ public final class TinyConfigs {
 
     /** Returns the default timeouts with tiny sizes, so that a simulation reaches every limit. */
     public static ControllerConfig createControllerConfig(Endpoint listenAddress) {
-        return ControllerConfig.createWithSizes(listenAddress, 8, 4096, 512);
+        return ControllerConfig.createWithSizes(listenAddress, 8, 4096, 512, Duration.ZERO);
     }
 }

@@ -1,0 +1,276 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.DeletedTopicName;
+import io.tierlog.metadata.HiddenRange;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.PreviousRetention;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RetentionLimits;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Every removal of a topic or of the start of a log. What an operator causes is first hidden for {@code deletion.delay.ms},
+ * and then purged or undeleted. Hidden records stay in the remote chain, and leaders upload them like visible ones.
+ */
+final class DeletionDecisions {
+    /** Requests within this fraction of the delay share a range, whose first records then stay that much longer. */
+    private static final int RANGES_PER_DELAY = 16;
+
+    /** Reached only while a hold or a restore keeps ranges beyond their purge time. */
+    private static final int MAX_RANGE_COUNT = 2 * RANGES_PER_DELAY;
+
+    private static final int MAX_RECORDS_PER_TICK = 1000;
+
+    private final PendingEntry entry;
+
+    DeletionDecisions(PendingEntry entry) {
+        this.entry = entry;
+    }
+
+    /** Hides {@code topic}, or removes it if there is no delay and no hold. */
+    void deleteTopic(Topic topic) {
+        if (entry.getInputs().deletionDelayMs() == 0 && topic.holds().isEmpty()) {
+            removeTopic(topic);
+        } else {
+            hideTopic(topic);
+        }
+    }
+
+    void hideTopic(Topic topic) {
+        entry.addRecord(new MetadataRecord.TopicVisibilityChanged(
+                topic.topicId(),
+                new DeletedTopicName(topic.getOriginalName(), topic.topicId()).formatName(),
+                Math.max(1, computePurgeTimeMs())));
+    }
+
+    /** Decides a DeleteRecords request, or the trim of an internal topic. The leader and the offset are validated. */
+    void deleteRecords(AdvanceLogStart request) {
+        Topic topic = entry.requireVisibleTopic(request.partitionId().topicId());
+        boolean hasHiddenRecords =
+                !getRemoteLog(request.partitionId()).hiddenRanges().isEmpty();
+        if (topic.getPolicy().internal() || (entry.getInputs().deletionDelayMs() == 0 && !hasHiddenRecords)) {
+            removeRecords(request);
+        } else {
+            hideRecords(request, computePurgeTimeMs());
+        }
+    }
+
+    /** Removes the records below the requested offset, including hidden ones. */
+    void removeRecords(AdvanceLogStart request) {
+        RemoteLog log = getRemoteLog(request.partitionId());
+        long offset = request.logStartOffset();
+        boolean updatesExpiredBytes = offset == log.logStartOffset()
+                && log.hiddenRanges().isEmpty()
+                && !log.pages().isEmpty()
+                && request.expiredPageBytes() > log.pages().getFirst().expiredBytes();
+        if (offset > log.logStartOffset()) {
+            requireNoHold(request);
+        } else if (!updatesExpiredBytes) {
+            return;
+        }
+        entry.addRecord(new MetadataRecord.LogStartAdvanced(request.partitionId(), offset, request.expiredPageBytes()));
+    }
+
+    /** Hides the records below the requested offset until {@code purgeTimeMs} or later. */
+    void hideRecords(AdvanceLogStart request, long purgeTimeMs) {
+        RemoteLog log = getRemoteLog(request.partitionId());
+        if (request.logStartOffset() <= log.logStartOffset()) {
+            return;
+        }
+        requireNoHold(request);
+        long nowMs = entry.getCurrentTimeMs();
+        List<HiddenRange> ranges = new ArrayList<>(log.hiddenRanges());
+        if (!ranges.isEmpty()
+                && (ranges.size() >= MAX_RANGE_COUNT
+                        || purgeTimeMs <= ranges.getLast().purgeTimeMs()
+                        || nowMs - ranges.getLast().hideTimeMs()
+                                < entry.getInputs().deletionDelayMs() / RANGES_PER_DELAY)) {
+            HiddenRange last = ranges.removeLast();
+            ranges.add(
+                    new HiddenRange(last.startOffset(), last.hideTimeMs(), Math.max(last.purgeTimeMs(), purgeTimeMs)));
+        } else {
+            ranges.add(new HiddenRange(log.logStartOffset(), nowMs, purgeTimeMs));
+        }
+        entry.addRecord(new MetadataRecord.HiddenRangesChanged(
+                request.partitionId(), request.logStartOffset(), List.copyOf(ranges)));
+    }
+
+    /** Remembers the limits of {@code topic} if {@code newConfig} lowers one, and forgets them once it has them again. */
+    void recordRetentionChange(Topic topic, TopicConfig newConfig) {
+        RetentionLimits oldLimits = RetentionLimits.fromConfig(topic.config());
+        RetentionLimits newLimits = RetentionLimits.fromConfig(newConfig);
+        PreviousRetention previous = topic.previousRetention();
+        if (newLimits.isLowerThan(oldLimits)
+                && entry.getInputs().deletionDelayMs() > 0
+                && topic.getPolicy().appliesRetention()) {
+            previous = new PreviousRetention(
+                    previous == null ? oldLimits : oldLimits.computeMaximum(previous.limits()), computePurgeTimeMs());
+        } else if (previous != null && !newLimits.isLowerThan(previous.limits())) {
+            previous = null;
+        }
+        if (!Objects.equals(previous, topic.previousRetention())) {
+            entry.addRecord(new MetadataRecord.PreviousRetentionChanged(topic.topicId(), previous));
+        }
+    }
+
+    /** Undoes every pending deletion of a topic. A deleted topic gets {@code name}. */
+    void undeleteTopic(UUID topicId, String name) {
+        Topic topic = entry.requireTopic(topicId);
+        if (!topic.hasPendingDeletion()) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST, "Topic '%s' has no pending deletion".formatted(topic.name()));
+        }
+        TopicConfig config = restoreRetention(topic);
+        if (topic.isDeleted()) {
+            entry.requireFreeTopicName(name);
+            entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topicId, name, Topic.NOT_DELETED));
+        }
+        if (!config.equals(topic.config())) {
+            entry.addRecord(new MetadataRecord.TopicChanged(
+                    topicId, entry.requireTopic(topicId).name(), config));
+        }
+        for (int index = 0; index < topic.partitions().size(); index++) {
+            RemoteLog log = topic.partitions().get(index).remoteLog();
+            if (!log.hiddenRanges().isEmpty()) {
+                entry.addRecord(new MetadataRecord.HiddenRangesChanged(
+                        new PartitionId(topicId, index), log.getRetainedStartOffset(), List.of()));
+            }
+        }
+        endPreviousRetention(topicId);
+    }
+
+    /** Completes every pending deletion of a topic. It changes nothing if there is none. */
+    void purgeTopic(UUID topicId) {
+        Topic topic = entry.getImage().getTopic(topicId);
+        if (topic == null || !topic.hasPendingDeletion()) {
+            return;
+        }
+        if (!entry.getImage().deletionQueue().enabled()) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION, "Object deletion is off since the restore; run 'tierlog enable-deletion'");
+        }
+        if (topic.isDeleted()) {
+            HoldDecisions.requireNoHold(topic);
+            removeTopic(topic);
+            return;
+        }
+        List<MetadataRecord> records = new ArrayList<>();
+        for (int index = 0; index < topic.partitions().size(); index++) {
+            RemoteLog log = topic.partitions().get(index).remoteLog();
+            if (!log.hiddenRanges().isEmpty()) {
+                HoldDecisions.requireNoHoldBelow(topic, index, log.logStartOffset());
+                records.add(new MetadataRecord.HiddenRangesChanged(
+                        new PartitionId(topicId, index), log.logStartOffset(), List.of()));
+            }
+        }
+        records.forEach(entry::addRecord);
+        endPreviousRetention(topicId);
+    }
+
+    /** Purges what has reached its purge time and is not held. After a restore it waits until deletion is enabled. */
+    void purgeDueDeletions() {
+        if (!entry.getImage().deletionQueue().enabled()) {
+            return;
+        }
+        long nowMs = entry.getImage().clusterTimeMs();
+        int maxRecordCount = entry.getRecords().size() + MAX_RECORDS_PER_TICK;
+        for (Topic topic : entry.getImage().topics().values()) {
+            if (entry.getRecords().size() >= maxRecordCount) {
+                return;
+            }
+            if (topic.isDeleted()
+                    && topic.purgeTimeMs() <= nowMs
+                    && topic.holds().isEmpty()) {
+                removeTopic(topic);
+                continue;
+            }
+            PreviousRetention previous = topic.previousRetention();
+            if (previous != null && previous.purgeTimeMs() <= nowMs && !topic.isDeleted()) {
+                endPreviousRetention(topic.topicId());
+            }
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                List<HiddenRange> ranges =
+                        topic.partitions().get(index).remoteLog().hiddenRanges();
+                if (!ranges.isEmpty()
+                        && ranges.getFirst().purgeTimeMs() <= nowMs
+                        && entry.getRecords().size() < maxRecordCount) {
+                    purgeDueRanges(topic, index, nowMs);
+                }
+            }
+        }
+    }
+
+    private void purgeDueRanges(Topic topic, int partitionIndex, long nowMs) {
+        RemoteLog log = topic.partitions().get(partitionIndex).remoteLog();
+        long holdOffset = topic.findHoldOffset(partitionIndex);
+        List<HiddenRange> ranges = new ArrayList<>(log.hiddenRanges());
+        while (!ranges.isEmpty()
+                && ranges.getFirst().purgeTimeMs() <= nowMs
+                && ranges.getFirst().startOffset() < holdOffset) {
+            HiddenRange range = ranges.removeFirst();
+            if (holdOffset
+                    < (ranges.isEmpty()
+                            ? log.logStartOffset()
+                            : ranges.getFirst().startOffset())) {
+                ranges.addFirst(new HiddenRange(holdOffset, range.hideTimeMs(), range.purgeTimeMs()));
+            }
+        }
+        if (!ranges.equals(log.hiddenRanges())) {
+            entry.addRecord(new MetadataRecord.HiddenRangesChanged(
+                    new PartitionId(topic.topicId(), partitionIndex), log.logStartOffset(), List.copyOf(ranges)));
+        }
+    }
+
+    /** The record also makes the controller copy the entry to the bucket at once, so undelete and purge always add it. */
+    private void endPreviousRetention(UUID topicId) {
+        entry.addRecord(new MetadataRecord.PreviousRetentionChanged(topicId, null));
+    }
+
+    private static TopicConfig restoreRetention(Topic topic) {
+        PreviousRetention previous = topic.previousRetention();
+        if (previous == null) {
+            return topic.config();
+        }
+        RetentionLimits currentLimits = RetentionLimits.fromConfig(topic.config());
+        RetentionLimits limits = currentLimits.computeMaximum(previous.limits());
+        Map<String, String> settings = new TreeMap<>(topic.config().explicitSettings());
+        if (limits.retentionMs() != currentLimits.retentionMs()) {
+            settings.put("retention.ms", Long.toString(limits.retentionMs()));
+        }
+        if (limits.retentionBytes() != currentLimits.retentionBytes()) {
+            settings.put("retention.bytes", Long.toString(limits.retentionBytes()));
+        }
+        return TopicConfig.parseSettings(settings);
+    }
+
+    private void removeTopic(Topic topic) {
+        entry.addRecord(new MetadataRecord.TopicDeleted(topic.topicId()));
+        entry.getInputs().logReports().removeTopic(topic.topicId());
+    }
+
+    private void requireNoHold(AdvanceLogStart request) {
+        HoldDecisions.requireNoHoldBelow(
+                entry.requireVisibleTopic(request.partitionId().topicId()),
+                request.partitionId().index(),
+                request.logStartOffset());
+    }
+
+    private RemoteLog getRemoteLog(PartitionId partitionId) {
+        return entry.requirePartition(partitionId).remoteLog();
+    }
+
+    private long computePurgeTimeMs() {
+        return entry.getCurrentTimeMs() + entry.getInputs().deletionDelayMs();
+    }
+}
