@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * a burst of encoding and make every object small, although uploading a few usually ends the pressure. Thread-safe.
  */
 public final class EarlyCloseBudget {
-    private static final long MAX_LIMIT_BYTES = 1L << 30;
+    private static final long MAX_LIMIT_BYTES = 256L << 20;
     private static final int CAPACITY_DIVISOR = 16;
 
     private final LongSupplier capacityBytes;

@@ -28,6 +28,15 @@ public final class SegmentCloser {
     /** Bounds the rate of objects of a topic with a very short {@code retention.ms}. */
     private static final long MIN_RETENTION_LIFETIME_MS = 15_000;
 
+    /** The largest part of its size limit or lifetime that a segment loses to staggering. */
+    private static final double STAGGER_FRACTION = 0.5;
+
+    /** Smaller segments upload too quickly to delay live traffic, even if all close together. */
+    private static final long MIN_STAGGERED_SEGMENT_BYTES = 8 << 20;
+
+    /** A shorter {@code segment.ms} is applied exactly. */
+    private static final long MIN_STAGGERED_SEGMENT_MS = 120_000;
+
     /** Keeps the deadline of an effectively infinite {@code segment.ms} from overflowing. */
     private static final long MAX_LIFETIME_MS = Duration.ofDays(36_500).toMillis();
 
@@ -41,6 +50,7 @@ public final class SegmentCloser {
     private long segmentStartNanos;
     private long lifetimeMs;
     private double jitterFraction;
+    private boolean hasClosedSegment;
     private long lastEarlyCloseNanos;
     private boolean earlyCloseScheduled;
 
@@ -74,8 +84,7 @@ public final class SegmentCloser {
     public void prepareAppend(int sizeBytes) {
         LocalSegment segment = findOpenSegment();
         if (segment != null) {
-            if (segment.getSizeBytes() + sizeBytes
-                    <= replica.getTopic().config().segmentBytes()) {
+            if (segment.getSizeBytes() + sizeBytes <= computeSizeLimitBytes()) {
                 return;
             }
             closeSegment();
@@ -104,6 +113,7 @@ public final class SegmentCloser {
     }
 
     public void stopLeading() {
+        hasClosedSegment = false;
         cancelAgeTimer();
         releaseReservation();
     }
@@ -135,6 +145,7 @@ public final class SegmentCloser {
 
     private void closeSegment() {
         cancelAgeTimer();
+        hasClosedSegment = true;
         log.closeSegment();
         closeListener.run();
     }
@@ -156,14 +167,32 @@ public final class SegmentCloser {
         }
     }
 
+    /**
+     * Partitions that get their leader together and have equal rates would always close together, so the first segment of
+     * a leadership is shorter by a random part.
+     */
+    private long computeSizeLimitBytes() {
+        long segmentBytes = replica.getTopic().config().segmentBytes();
+        return hasClosedSegment || segmentBytes < MIN_STAGGERED_SEGMENT_BYTES
+                ? segmentBytes
+                : staggerLimit(segmentBytes);
+    }
+
+    private long staggerLimit(long limit) {
+        return limit - (long) (jitterFraction * STAGGER_FRACTION * limit);
+    }
+
     /** Retention counts from the upload, so a segment must not stay open for much longer than {@code retention.ms}. */
     private long computeLifetimeMs() {
         Topic topic = replica.getTopic();
         TopicConfig config = topic.config();
         long segmentMs = Math.min(config.segmentMs(), MAX_LIFETIME_MS);
         long jitteredMs = segmentMs - (long) (jitterFraction * Math.min(config.segmentJitterMs(), segmentMs));
+        if (!hasClosedSegment && segmentMs >= MIN_STAGGERED_SEGMENT_MS) {
+            jitteredMs = Math.min(jitteredMs, staggerLimit(segmentMs));
+        }
         return topic.getPolicy().appliesRetention() && config.retentionMs() >= 0
-                ? Math.min(jitteredMs, Math.max(config.retentionMs(), MIN_RETENTION_LIFETIME_MS))
+                ? Math.min(jitteredMs, staggerLimit(Math.max(config.retentionMs(), MIN_RETENTION_LIFETIME_MS)))
                 : jitteredMs;
     }
 
