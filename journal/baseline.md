@@ -40,7 +40,7 @@ but did not alternate with the baseline and had windows of 6 to 8 s, so the gate
 
 ## Version 0.1.0 (4c65a6f) against the baseline
 
-The baseline alternated with the runs in [Performance](../docs/performance.md#ingest). To save time it had 24 s of warm-up, 6 s windows and two
+The baseline alternated with the runs in [Performance](measurements-0.1.0.md#ingest). To save time it had 24 s of warm-up, 6 s windows and two
 search steps, against 60 s and 30 s. The short warm-up costs it, and the short windows favor it, most on gateway, where the disk slows down.
 
 | Highest records/s | Baseline | 0.1.0 | Broker CPU-s/GB, baseline | 0.1.0 |

@@ -3,7 +3,7 @@
 **Problem.** 180 days at 1.29 GB/s are 75 million segments, or 6.3 GB of entries. No process may hold them, a look-up must take a
 constant number of GETs, and restarts must not slow down. Manifest pages were designed for that, but had only run with a few entries each.
 
-**Method.** `scripts/benchmark catalog`; the figures are in [Performance](../docs/performance.md#catalog).
+**Method.** `scripts/benchmark catalog`; the figures are in [Performance](measurements-0.1.0.md#catalog).
 
 - Committing 75 million entries one by one would take hours. The benchmark encodes the pages with the product's codec, builds the image that
   refers to them, and installs it as a restore does. Uploads, page rewrites, retention and deletion then run on that state.

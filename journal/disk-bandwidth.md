@@ -95,7 +95,7 @@ Its own gain was not measured.
 
 ## Against the targets
 
-One run each, on the machine with other load unless stated. The published figures are in `docs/performance.md`.
+One run each, on the machine with other load unless stated. The published figures are in `measurements-0.1.0.md`.
 
 | Workload | Result | Limit |
 |---|---|---|

@@ -1,7 +1,7 @@
 # 45 brokers on separate machines
 
 The goal was 1.5 GB/s on 45 brokers with p99 under 50 ms, then 500 replays during a rebuild. The throughput and the rebuild hold;
-the latency does not. [performance.md](../docs/performance.md#full-scale) has the set-up and the results. All work on separate
+the latency does not. [the measurements of 0.1.0](measurements-0.1.0.md#full-scale) has the set-up and the results. All work on separate
 machines took one hour, so most comparisons here are single runs, and the machines differ by up to 2x.
 
 The ten-minute run and the table by cluster size used the write path of "Flush replication less often when a shard has many followers"

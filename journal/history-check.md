@@ -138,7 +138,7 @@ then it discarded a success that followed a retry. Count the faults from the nod
 ## Runs on the release
 
 The same machines and fault list, with TLS, SCRAM and ACLs. The nodes were installed from the release archive by the steps of
-[operations.md](../docs/operations.md#install) and [security.md](../docs/security.md), without systemd.
+[installation.md](../docs/installation.md) and [security.md](../docs/security.md), without systemd.
 
 | | `1361919` | `4c65a6f` |
 |---|---|---|

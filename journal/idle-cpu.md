@@ -1,7 +1,7 @@
 # The CPU time of an idle broker
 
 **Problem.** A broker with 3,000 replicas and no clients must use under 2% of a core. It used 1.71, 2.02 and 1.72%, on CPUs that other
-programs kept busy. The command is in `docs/performance.md`.
+programs kept busy. The command is in `measurements-0.1.0.md`.
 
 A first run showed 13%, but was not idle: the workload's segments close after up to 300 s, and were still being uploaded.
 

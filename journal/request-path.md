@@ -104,7 +104,7 @@ idle, and gained nothing at 100,000 records/s, where the extra syncs take the CP
 ## Four CPUs per broker
 
 On 4 CPUs a broker has two shards. The guess was that the rate would nearly double; on the shared disk it did not move
-([figures](../docs/performance.md#four-cpus-per-broker), commit 1361919). Cores are sums over the three brokers, of 12.
+([figures](measurements-0.1.0.md#four-cpus-per-broker), commit 1361919). Cores are sums over the three brokers, of 12.
 
 | Step | p99 | Brokers | Shards | Connection loops | Generator |
 |---|---|---|---|---|---|

@@ -14,7 +14,7 @@ over a third of which is class loading.
 
 ## Method
 
-The set-up is in [performance.md](../docs/performance.md#restart). The broker had its two CPUs to itself, but builds and tests saturated
+The set-up is in [the measurements of 0.1.0](measurements-0.1.0.md#restart). The broker had its two CPUs to itself, but builds and tests saturated
 13 other CPUs of the virtual machine (load average 30 to 137) and shared the disk. The same version took 4.0 to 6.9 s
 within an hour. The length of the WAL at the kill varies too, so each design is compared on the phase that it changes.
 

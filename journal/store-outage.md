@@ -41,7 +41,7 @@ left cold reads unlimited, of which a broker has up to 128 in flight. The other 
 
 ## Result
 
-The command is in `docs/performance.md`. Each round ran the three cases in this order, on `a9fb8ba` with and without the breakers.
+The command is in `measurements-0.1.0.md`. Each round ran the three cases in this order, on `a9fb8ba` with and without the breakers.
 Other programs used the disk and 14 of the other CPUs. Cores are sums over the three brokers.
 
 | | p99 in ms | Broker cores | Of these, virtual threads | C2 compiler |

@@ -71,7 +71,7 @@ class PrometheusTest {
         assertThat(exportedNames)
                 .containsAll(findMetricNames(Files.readString(RULES_FILE)))
                 .containsAll(findMetricNames(Files.readString(DASHBOARD_FILE)))
-                .containsAll(findMetricNames(Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/operations.md"))));
+                .containsAll(findMetricNames(Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/monitoring.md"))));
     }
 
     @Test

@@ -35,7 +35,8 @@ class FullVolumeTest extends ScenarioFixture {
         String mountPoint = Files.createDirectories(node.getDataDirectory()).toString();
         Programs.runProgram("", "mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", mountPoint)
                 .requireSuccess();
-        cluster.addResource(() -> Programs.runProgram("", "umount", mountPoint).requireSuccess());
+        cluster.addResource(
+                () -> Programs.runProgram("", "umount", "--lazy", mountPoint).requireSuccess());
         cluster.startNodes();
         foreignFile = node.getDataDirectory().resolve("foreign");
         partitions = createTopic(TOPIC, 3, LONG_LOCAL_RETENTION);
