@@ -41,4 +41,7 @@ public interface LogStore {
 
     /** Writes a checkpoint of everything appended so far, which shortens the next start-up. */
     CompletableFuture<Void> writeCheckpoint();
+
+    /** Completes once no file of this shard holds a record of a segment that was removed before the call. */
+    CompletableFuture<Void> eraseRemovedRecords();
 }

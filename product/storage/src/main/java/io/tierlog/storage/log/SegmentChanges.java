@@ -48,6 +48,22 @@ final class SegmentChanges {
                 () -> {});
     }
 
+    /** Cuts the batches of removed segments off the reused files; with {@code onlyIdle}, off those that are hardly written. */
+    void truncateReusedFiles(boolean onlyIdle) {
+        fileTasks.submitTask(() -> writer.truncateReusedFiles(onlyIdle), () -> {});
+    }
+
+    /** Cuts them off all reused files, deletes the spare files, and then runs {@code onCompletion} on any thread. */
+    void eraseRemovedSegments(Runnable onCompletion) {
+        fileTasks.submitTask(
+                () -> {
+                    // First, so that no file is reused after the truncation.
+                    segmentIo.spareFiles().deleteAllFiles(() -> {});
+                    writer.truncateReusedFiles(false);
+                },
+                () -> segmentIo.spareFiles().deleteAllFiles(onCompletion));
+    }
+
     SegmentRepair startRepair(LogState state, Segment segment) {
         Path path = state.getDirectory()
                 .resolve(segment.getFile().getName() + "." + Long.toHexString(random.nextLong()) + ".tmp");

@@ -49,6 +49,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     private final Path logsDirectory;
     private final WalFiles walFiles;
     private final WalCheckpointer checkpointer;
+    private final WalEraser walEraser;
     private final DeferredWrites deferredWrites;
     private final LongAdder refusalCount;
     private final NavigableMap<PartitionId, DiskLocalLog> logs = new TreeMap<>();
@@ -137,6 +138,12 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
                 new CheckpointWriter(disk, paths.walDirectory(), walFiles, segmentWriter, fileTasks, checkpointRunner),
                 metrics,
                 checkpoint.walPosition());
+        walEraser = new WalEraser(
+                loop,
+                createRunner.apply(threads.walWorker()),
+                walFiles,
+                segmentChanges,
+                checkpointer::getDurablePosition);
     }
 
     /** Ends recovery: from now on the event loop owns the store. */
@@ -145,6 +152,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         isStarted = true;
         loop.execute(() -> {
             flusher.startWorker();
+            walEraser.scheduleErasure();
             scheduleBackgroundWork();
         });
     }
@@ -246,6 +254,18 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     @Override
     public CompletableFuture<Void> writeCheckpoint() {
         return checkpointer.requestCheckpoint();
+    }
+
+    @Override
+    public CompletableFuture<Void> eraseRemovedRecords() {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        loop.handleCompletion(
+                checkpointer.requestCheckpoint(),
+                _ -> walEraser.eraseBelow(
+                        checkpointer.getDurablePosition(),
+                        () -> segmentChanges.eraseRemovedSegments(() -> loop.execute(() -> result.complete(null)))),
+                result::completeExceptionally);
+        return result;
     }
 
     @Override
@@ -368,7 +388,12 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     }
 
     @Override
-    public void handleFreedSpace() {
+    public void onCheckpointCompleted() {
+        walEraser.scheduleErasure();
+        handleFreedSpace();
+    }
+
+    private void handleFreedSpace() {
         checkpointer.continueIfFlushed();
         wal.appendQueuedChanges();
         if (refusedBytes < 0 && spaceWaiters.isEmpty()) {

@@ -25,7 +25,7 @@ final class WalCheckpointer {
     interface Source {
         Checkpoint createCheckpoint();
 
-        void handleFreedSpace();
+        void onCheckpointCompleted();
     }
 
     private final WalConfig config;
@@ -150,7 +150,7 @@ final class WalCheckpointer {
         isRunning = false;
         checkpointCount.increment();
         startIfDue();
-        source.handleFreedSpace();
+        source.onCheckpointCompleted();
         servedRequests.forEach(request -> request.complete(null));
     }
 }

@@ -30,6 +30,9 @@ public final class SegmentFile {
     /** How much of a reused file has not been overwritten. */
     long reusedTailBytes;
 
+    /** The size that a reused file had before it was overwritten. */
+    long reusedBytes;
+
     /**
      * @param fileId distinguishes the file from those of removed segments with the same {@code startOffset}
      * @param expectedBytes an estimate of the segment's final size, or 0

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -19,6 +20,9 @@ import java.util.Set;
  * same file do not overlap.
  */
 public final class SegmentFileWriter implements Closeable {
+    /** A reused file is idle if less than this fraction of its old batches is overwritten between two checks. */
+    private static final int IDLE_OVERWRITE_DIVISOR = 32;
+
     private final Disk disk;
     private final int maxOpenFiles;
     private final AlignedBufferPool buffers;
@@ -29,6 +33,9 @@ public final class SegmentFileWriter implements Closeable {
 
     private final Set<SegmentFile> unsyncedFiles = new LinkedHashSet<>();
     private final Set<Path> unsyncedDirectories = new LinkedHashSet<>();
+
+    /** The reused files that still end with old batches, and their amount at the last {@link #truncateReusedFiles}. */
+    private final Map<SegmentFile, Long> reusedFiles = new LinkedHashMap<>();
 
     /** Files and directories whose sync makes the writes before {@link #takeUnsyncedPaths} durable. */
     public record UnsyncedPaths(List<Path> files, List<Path> directories) {
@@ -111,6 +118,15 @@ public final class SegmentFileWriter implements Closeable {
         spareFiles.removeFile(file, isReusable);
     }
 
+    /** Cuts the old batches off the reused files; with {@code onlyIdle}, not off those that are being overwritten. */
+    public void truncateReusedFiles(boolean onlyIdle) throws IOException {
+        for (SegmentFile file : selectReusedFiles(onlyIdle)) {
+            synchronized (file) {
+                spareFiles.truncateReusedTail(file);
+            }
+        }
+    }
+
     /** Holds the lock, so that the directory is not deleted between its creation and that of a file. */
     public synchronized void deleteDirectoryIfEmpty(Path directory) throws IOException {
         if (disk.listDirectory(directory).isEmpty()) {
@@ -142,11 +158,15 @@ public final class SegmentFileWriter implements Closeable {
         DirectAppender appender = acquireAppender(write.file(), write.position());
         ByteBuffer staging = buffers.acquireBuffer();
         try {
-            appender.appendBytes(write.position(), write.batches(), staging, preservesTail);
+            // A write that bypasses the WAL may overlap truncateReusedFiles.
+            synchronized (write.file()) {
+                appender.appendBytes(write.position(), write.batches(), staging, preservesTail);
+                spareFiles.recordOverwrite(write.file(), write.sizeBytes());
+            }
         } finally {
             buffers.releaseBuffer(staging);
         }
-        spareFiles.recordOverwrite(write.file(), write.sizeBytes());
+
         return appender;
     }
 
@@ -165,6 +185,9 @@ public final class SegmentFileWriter implements Closeable {
             }
             if (isMissing && position == 0) {
                 spareFiles.reuseSpare(file);
+                if (file.reusedTailBytes > 0) {
+                    reusedFiles.put(file, file.reusedTailBytes);
+                }
             }
             unsyncedDirectories.add(Objects.requireNonNull(directory.getParent()));
             unsyncedDirectories.add(directory);
@@ -179,6 +202,18 @@ public final class SegmentFileWriter implements Closeable {
         }
     }
 
+    private synchronized List<SegmentFile> selectReusedFiles(boolean onlyIdle) {
+        reusedFiles.keySet().removeIf(file -> file.reusedTailBytes == 0);
+        List<SegmentFile> files = reusedFiles.entrySet().stream()
+                .filter(entry -> !onlyIdle
+                        || entry.getValue() - entry.getKey().reusedTailBytes
+                                <= entry.getValue() / IDLE_OVERWRITE_DIVISOR)
+                .map(Map.Entry::getKey)
+                .toList();
+        reusedFiles.replaceAll((file, _) -> file.reusedTailBytes);
+        return files;
+    }
+
     private synchronized void markUnsynced(SegmentFile file) {
         unsyncedFiles.add(file);
     }
@@ -186,6 +221,7 @@ public final class SegmentFileWriter implements Closeable {
     /** The caller replaces or removes the file, which therefore needs no sync. */
     private synchronized void closeAppender(SegmentFile file) throws IOException {
         unsyncedFiles.remove(file);
+        reusedFiles.remove(file);
         DirectAppender appender = appenders.remove(file);
         if (appender != null) {
             appender.close();

@@ -10,7 +10,10 @@ import io.tierlog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -44,6 +47,9 @@ public final class SpareFiles {
     /** Oldest first. */
     private final Set<Spare> spares = new LinkedHashSet<>();
 
+    /** The files that the previous process has left, which are not reused. */
+    private final List<Spare> inheritedSpares = new ArrayList<>();
+
     /** The bytes of the files in {@link #directory}, and of the ends of reused files that are not yet overwritten. */
     private final AtomicLong spareBytes = new AtomicLong();
 
@@ -65,8 +71,16 @@ public final class SpareFiles {
             Path path = directory.resolve(name);
             Spare spare = new Spare(path, disk.getFileSize(path), -1);
             spareBytes.addAndGet(spare.sizeBytes());
-            runAfterExpiration(() -> deleteSpare(spare));
+            inheritedSpares.add(spare);
         }
+        runAfterExpiration(() -> deleteSpares(inheritedSpares));
+    }
+
+    /** Deletes every spare file now, and then runs {@code onCompletion} on the deleting thread. */
+    public void deleteAllFiles(Runnable onCompletion) {
+        deleteSpares(inheritedSpares);
+        deleteSpares(spares);
+        deletionWorker.execute(onCompletion);
     }
 
     public long getSpareBytes() {
@@ -116,6 +130,7 @@ public final class SpareFiles {
         try {
             disk.rename(spare.path(), file.getPath());
             file.reusedTailBytes = spare.sizeBytes();
+            file.reusedBytes = spare.sizeBytes();
             reuseCount.increment();
         } catch (NoSuchFileException _) {
             // The operator has deleted the spare file.
@@ -128,6 +143,17 @@ public final class SpareFiles {
         long overwrittenBytes = Math.min(sizeBytes, file.reusedTailBytes);
         file.reusedTailBytes -= overwrittenBytes;
         spareBytes.addAndGet(-overwrittenBytes);
+    }
+
+    /** Cuts off the old batches at the end of a reused file. The last write has padded its block with zeros. */
+    void truncateReusedTail(SegmentFile file) throws IOException {
+        if (file.reusedTailBytes > 0) {
+            long writtenBytes = file.reusedBytes - file.reusedTailBytes;
+            try (DiskFile diskFile = disk.openFile(file.getPath(), Disk.Mode.WRITE)) {
+                truncateInSteps(diskFile, Math.ceilDiv(writtenBytes, Disk.BLOCK_SIZE) * Disk.BLOCK_SIZE);
+            }
+            recordOverwrite(file, Long.MAX_VALUE);
+        }
     }
 
     /** Frees blocks a few MiB at a time: a WAL write waits for the discard request that a disk is executing. */
@@ -173,6 +199,11 @@ public final class SpareFiles {
 
     private synchronized boolean removeSpare(Spare spare) {
         return spares.remove(spare);
+    }
+
+    private synchronized void deleteSpares(Collection<Spare> selectedSpares) {
+        selectedSpares.forEach(this::deleteSpare);
+        selectedSpares.clear();
     }
 
     private void runAfterExpiration(Runnable task) {

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ public final class WalFiles implements Closeable {
     private static final String SUFFIX = ".wal";
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
+    private static final int ERASURE_STEP_BYTES = 256 << 10;
+
     private final Disk disk;
     private final Path directory;
     private final int fileBytes;
@@ -35,6 +39,21 @@ public final class WalFiles implements Closeable {
 
     private @Nullable DiskFile openFile;
     private long openNumber = -1;
+
+    /** The current number of each reused file whose frames are not erased yet, by its previous number. */
+    private final NavigableMap<Long, Long> reusedNumbers = new TreeMap<>();
+
+    /** The end of the last write. This and the next fields are owned by the writing thread. */
+    private long writtenPosition;
+
+    /** No file holds a frame from below this position. */
+    private long erasedPosition;
+
+    /** What remains to be erased of the files that existed at start-up, whose unwritten parts may hold any old frames. */
+    private long inheritedPosition;
+
+    private final long inheritedEndPosition;
+    private @Nullable ByteBuffer erasureBuffer;
 
     /** Lists the existing files. */
     public WalFiles(Disk disk, Path directory, int fileBytes) throws IOException {
@@ -49,6 +68,8 @@ public final class WalFiles implements Closeable {
             }
         }
         fileCount = fileNumbers.size();
+        erasedPosition = fileNumbers.isEmpty() ? 0 : fileNumbers.getFirst() * fileBytes;
+        inheritedEndPosition = fileNumbers.isEmpty() ? 0 : (fileNumbers.getLast() + 1) * fileBytes;
     }
 
     /** Thread-safe. */
@@ -87,6 +108,34 @@ public final class WalFiles implements Closeable {
         }
     }
 
+    /**
+     * Overwrites one range of old frames with zeros, and returns false once none from below {@code checkpointPosition} remains.
+     * Called by the writing thread, between two frames.
+     */
+    public synchronized boolean eraseNextRange(long checkpointPosition) throws IOException {
+        inheritedPosition = Math.max(inheritedPosition, writtenPosition);
+        Long inheritedNumber = fileNumbers.ceiling(inheritedPosition / fileBytes);
+        if (inheritedNumber != null && inheritedNumber * fileBytes < inheritedEndPosition) {
+            inheritedPosition = Math.max(inheritedPosition, inheritedNumber * fileBytes);
+            inheritedPosition += eraseRange(inheritedPosition, fileBytes);
+            return true;
+        }
+        for (; erasedPosition < checkpointPosition; erasedPosition = getFileEnd(erasedPosition)) {
+            long number = erasedPosition / fileBytes;
+            reusedNumbers.headMap(number).clear();
+            long currentNumber = reusedNumbers.getOrDefault(number, number);
+            long shiftBytes = (currentNumber - number) * fileBytes;
+            long position = shiftBytes == 0 ? erasedPosition : Math.max(erasedPosition, writtenPosition - shiftBytes);
+            if (fileNumbers.contains(currentNumber) && position < getFileEnd(erasedPosition)) {
+                boolean isDue = position < checkpointPosition;
+                erasedPosition =
+                        position + (isDue ? eraseRange(position + shiftBytes, checkpointPosition - position) : 0);
+                return isDue;
+            }
+        }
+        return false;
+    }
+
     @Override
     public void close() throws IOException {
         if (openFile != null) {
@@ -105,6 +154,11 @@ public final class WalFiles implements Closeable {
                 createFile(number);
             }
         }
+    }
+
+    /** Sets the end of the frames that recovery has replayed. */
+    void setWrittenPosition(long position) {
+        writtenPosition = position;
     }
 
     /** Called before any part of a frame is written, since replay reads the whole length in a torn frame's header. */
@@ -127,6 +181,7 @@ public final class WalFiles implements Closeable {
     /** Durably writes all of the block-aligned {@code source} to {@code startPosition}. */
     void writeBytes(ByteBuffer source, long startPosition) throws IOException {
         long endPosition = startPosition + source.capacity();
+        writtenPosition = Math.max(writtenPosition, endPosition);
 
         for (long position = startPosition; position < endPosition; position = getFileEnd(position)) {
             if (openFile == null || openNumber != position / fileBytes) {
@@ -164,6 +219,7 @@ public final class WalFiles implements Closeable {
                     nextNumber++;
                 }
                 disk.rename(getPath(number), getPath(nextNumber));
+                reusedNumbers.put(number, nextNumber);
             } else {
                 obsoletePaths.add(renameToTemporary(number));
             }
@@ -175,6 +231,32 @@ public final class WalFiles implements Closeable {
             disk.syncDirectory(directory);
         }
         fileCount = fileNumbers.size();
+    }
+
+    /** Erases at most {@code maxBytes} of one file, and returns how many. Zeros are not written again, so a sparse file stays sparse. */
+    private int eraseRange(long position, long maxBytes) throws IOException {
+        if (erasureBuffer == null) {
+            erasureBuffer = disk.allocateAlignedBuffer(Math.min(ERASURE_STEP_BYTES, fileBytes));
+        }
+        int length = (int) Math.min(Math.min(maxBytes, erasureBuffer.capacity()), getFileEnd(position) - position);
+        ByteBuffer blocks = erasureBuffer.slice(0, length);
+        boolean hasData = false;
+        try (DiskFile file = openForReading(position)) {
+            file.read(blocks.slice(), position % fileBytes);
+        } catch (IOException _) {
+            // No frame in this range is needed, so an unreadable block is just overwritten.
+            hasData = true;
+        }
+        for (int index = 0; index < length; index += Long.BYTES) {
+            hasData |= blocks.getLong(index) != 0;
+            blocks.putLong(index, 0);
+        }
+        if (hasData) {
+            try (DiskFile file = disk.openFile(getPath(position / fileBytes), Disk.Mode.WRITE_DIRECT_SYNCED)) {
+                file.write(blocks, position % fileBytes);
+            }
+        }
+        return length;
     }
 
     /** A deletion is slow, so it happens later, without the lock and under a name that the writing thread never uses. */

@@ -102,6 +102,7 @@ public final class WalWriter {
     /** Continues the WAL that recovery has read into the ring. */
     public void resumeAt(WalReader.Result result) {
         endPosition = result.endPosition();
+        files.setWrittenPosition(endPosition);
         sealedPosition = endPosition;
         syncedPosition = endPosition;
         minimumCachedPosition = result.minimumCachedPosition();
