@@ -80,6 +80,7 @@ final class Replica implements PartitionReplication.Listener {
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     void updateMetadata(Topic topic, Partition partition) {
         boolean visibleToReaders = partition.state() != served.getState()
+                || topic.isDeleted()
                 || partition.remoteLog().logStartOffset()
                         != served.getRemoteLog().logStartOffset();
         served.setMetadata(topic, partition.state(), createReadablePartition(partition));

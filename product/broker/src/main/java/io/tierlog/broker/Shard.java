@@ -199,13 +199,11 @@ final class Shard implements PartitionLookup {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private void applyTopic(@Nullable Topic previousTopic, Topic topic, boolean isFirstImage) {
         int previousCount =
                 previousTopic == null ? 0 : previousTopic.partitions().size();
-        List<Partition> previousPartitions = previousTopic != null && previousTopic.config() == topic.config()
-                ? previousTopic.partitions()
-                : List.of();
+        List<Partition> previousPartitions =
+                previousTopic != null && previousTopic.hasSameSettings(topic) ? previousTopic.partitions() : List.of();
         for (int partitionIndex : topic.listChangedIndexes(previousPartitions)) {
             Partition partition = topic.partitions().get(partitionIndex);
             PartitionId partitionId = new PartitionId(topic.topicId(), partitionIndex);

@@ -128,6 +128,10 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             current.addWatcher(this);
             partition = current;
         }
+        if (partition.getTopic().isDeleted()) {
+            throw new RequestException(
+                    Errors.UNKNOWN_TOPIC_OR_PARTITION, "The topic of %s is deleted".formatted(partition));
+        }
         return partition;
     }
 

@@ -234,7 +234,7 @@ public final class ConsumerGroup implements Membership {
     @Override
     public Optional<Set<String>> findSubscribedTopics() {
         Stream<String> assignedNames = targets.getTopicIds().stream()
-                .map(imageSupplier.get()::getTopic)
+                .map(imageSupplier.get()::getVisibleTopic)
                 .filter(Objects::nonNull)
                 .map(Topic::name);
         return Optional.of(Stream.concat(subscriptions.listTopicNames().stream(), assignedNames)

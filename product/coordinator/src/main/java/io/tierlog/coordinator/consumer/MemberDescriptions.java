@@ -59,7 +59,7 @@ final class MemberDescriptions {
     private static Assignment describePartitions(Collection<PartitionId> partitionIds, MetadataImage image) {
         Assignment assignment = new Assignment();
         TopicIds.groupByTopic(partitionIds).forEach((topicId, indexes) -> {
-            Topic topic = image.getTopic(topicId);
+            Topic topic = image.getVisibleTopic(topicId);
             if (topic != null) {
                 assignment
                         .topicPartitions()

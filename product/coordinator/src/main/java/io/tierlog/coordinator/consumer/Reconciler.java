@@ -44,7 +44,7 @@ final class Reconciler {
         boolean awaitsConfirmation = false;
         for (PartitionId partitionId : listLostPartitions(member)) {
             boolean confirmed = !member.unconfirmed.contains(partitionId);
-            if (!confirmed && image.getTopic(partitionId.topicId()) == null) {
+            if (!confirmed && image.getVisibleTopic(partitionId.topicId()) == null) {
                 freePartition(member, partitionId);
                 changed = true;
             } else if (confirmed || !member.subscriptionEntry.topicIds.contains(partitionId.topicId())) {

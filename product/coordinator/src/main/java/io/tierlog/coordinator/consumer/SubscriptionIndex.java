@@ -222,7 +222,7 @@ final class SubscriptionIndex {
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         if (entry.resolution != null) {
             entry.resolution.getTopicIds().stream()
-                    .filter(image.topics()::containsKey)
+                    .filter(topicId -> image.getVisibleTopic(topicId) != null)
                     .forEach(topicIds::add);
         }
         boolean changed = !topicIds.equals(entry.topicIds);

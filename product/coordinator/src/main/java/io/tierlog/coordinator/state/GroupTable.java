@@ -44,6 +44,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
 
     private final SortedMap<String, Group> groups = new TreeMap<>();
     private @Nullable Map<String, UUID> knownTopicIds;
+    private int knownTopicCount;
 
     public GroupTable(
             GroupConfig config,
@@ -91,10 +92,13 @@ public final class GroupTable implements GroupCheckpointer.Source {
     @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
     public void removeOffsetsOfDeletedTopics() {
         MetadataImage image = imageSupplier.get();
-        if (knownTopicIds == image.topicIdsByName()) {
+        if (knownTopicIds == image.topicIdsByName()
+                && knownTopicCount == image.topics().size()) {
             return;
         }
         knownTopicIds = image.topicIdsByName();
+        // A deleted topic keeps its offsets until the purge, which changes only this count.
+        knownTopicCount = image.topics().size();
         Set<UUID> deletedTopicIds = committedTopicIds.stream()
                 .filter(topicId -> image.getTopic(topicId) == null)
                 .collect(Collectors.toSet());

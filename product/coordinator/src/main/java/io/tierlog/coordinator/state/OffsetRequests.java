@@ -178,7 +178,9 @@ public final class OffsetRequests {
 
     /** Returns the topic that a request names by id or, if {@code topicId} is zero, by name. */
     public static @Nullable Topic findTopic(MetadataImage image, Uuid topicId, String name) {
-        return usesTopicId(topicId) ? image.getTopic(TopicIds.convertFromKafkaId(topicId)) : image.getTopic(name);
+        return usesTopicId(topicId)
+                ? image.getVisibleTopic(TopicIds.convertFromKafkaId(topicId))
+                : image.getTopic(name);
     }
 
     private void validateCommit(OffsetCommitRequestData request, List<CommittedOffset> offsets) {
@@ -213,7 +215,7 @@ public final class OffsetRequests {
                                         .map(CommittedOffset::partitionId)
                                         .toList())
                 .forEach((topicId, indexes) -> {
-                    Topic topic = image.getTopic(topicId);
+                    Topic topic = image.getVisibleTopic(topicId);
                     if (topic != null) {
                         topics.add(new OffsetFetchRequestTopics()
                                 .setTopicId(TopicIds.convertToKafkaId(topicId))

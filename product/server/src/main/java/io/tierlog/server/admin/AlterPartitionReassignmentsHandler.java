@@ -53,7 +53,7 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
                 topicResult.partitions().add(result);
                 collector.addOperation(
                         () -> reassignPartition(
-                                ImageQueries.requireTopic(image, topic.name()),
+                                ImageQueries.requireVisibleOrDeletedTopic(image, topic.name()),
                                 partition,
                                 request.allowReplicationFactorChange()),
                         (code, message) -> result.setErrorCode(code).setErrorMessage(message));

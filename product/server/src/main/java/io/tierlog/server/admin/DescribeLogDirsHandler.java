@@ -54,7 +54,7 @@ public final class DescribeLogDirsHandler implements ApiHandler<DescribeLogDirsR
             MetadataImage image, List<ReplicaStatus> replicas, PartitionFilter filter) {
         SortedMap<String, DescribeLogDirsTopic> topics = new TreeMap<>();
         for (ReplicaStatus replica : replicas) {
-            Topic topic = image.getTopic(replica.partitionId().topicId());
+            Topic topic = image.getVisibleTopic(replica.partitionId().topicId());
             if (topic != null
                     && filter.includesPartition(
                             topic.name(), replica.partitionId().index())) {

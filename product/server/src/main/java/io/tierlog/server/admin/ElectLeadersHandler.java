@@ -51,7 +51,9 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
                 topicResult.partitionResult().add(result);
                 collector.addOperation(
                         () -> electLeader(
-                                ImageQueries.requirePartition(image, topic.topic(), index), request.electionType()),
+                                ImageQueries.requirePartition(
+                                        ImageQueries.requireVisibleOrDeletedTopic(image, topic.topic()), index),
+                                request.electionType()),
                         (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             }
         }
@@ -69,7 +71,7 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
 
     /** Returns the partitions that their preferred replica does not lead. */
     private static List<ElectLeadersRequestData.TopicPartitions> findCandidates(MetadataImage image) {
-        return image.topics().values().stream()
+        return image.listVisibleTopics().stream()
                 .map(topic -> new ElectLeadersRequestData.TopicPartitions()
                         .setTopic(topic.name())
                         .setPartitions(IntStream.range(0, topic.partitions().size())

@@ -44,8 +44,14 @@ public final class ImageQueries {
         return topic;
     }
 
+    /** For operations on the replicas and the history, which a deleted topic keeps until it is purged. */
+    public static Topic requireVisibleOrDeletedTopic(MetadataImage image, String name) {
+        Topic topic = image.getVisibleOrDeletedTopic(name);
+        return topic != null ? topic : requireTopic(image, name);
+    }
+
     public static Topic requireTopic(MetadataImage image, UUID topicId) {
-        Topic topic = image.getTopic(topicId);
+        Topic topic = image.getVisibleTopic(topicId);
         if (topic == null) {
             throw new RequestException(Errors.UNKNOWN_TOPIC_ID, "No topic has topicId=" + convertToKafkaId(topicId));
         }

@@ -81,7 +81,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
             Permissions permissions, MetadataImage image, MetadataRequest request) {
         List<MetadataResponseTopic> results = new ArrayList<>();
         if (request.isAllTopics()) {
-            for (Topic topic : image.topics().values()) {
+            for (Topic topic : image.listVisibleTopics()) {
                 if (permissions.allowsTopic(topic.name(), AclOperation.DESCRIBE)) {
                     results.add(describeTopic(permissions, image, topic, request));
                 }
@@ -138,7 +138,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
 
     public static @Nullable Topic findTopic(MetadataImage image, MetadataRequestTopic topic) {
         return isNamedById(topic)
-                ? image.getTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
+                ? image.getVisibleTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
                 : image.getTopic(topic.name());
     }
 

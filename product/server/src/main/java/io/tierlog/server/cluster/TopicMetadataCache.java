@@ -61,7 +61,7 @@ final class TopicMetadataCache {
         if (image.brokers() != cachedImage.brokers()) {
             entries.clear();
         } else if (image.topicIdsByName() != cachedImage.topicIdsByName()) {
-            entries.keySet().removeIf(topicId -> image.getTopic(topicId) == null);
+            entries.keySet().removeIf(topicId -> image.getVisibleTopic(topicId) == null);
         }
         cachedImage = image;
         Entry entry = entries.computeIfAbsent(topic.topicId(), _ -> new Entry(topic));
@@ -77,7 +77,8 @@ final class TopicMetadataCache {
 
     @SuppressWarnings("ReferenceEquality")
     private static boolean hasSameStates(Topic first, Topic second) {
-        return first.partitions().size() == second.partitions().size()
+        return first.name().equals(second.name())
+                && first.partitions().size() == second.partitions().size()
                 && second.listChangedIndexes(first.partitions()).stream()
                         .allMatch(index -> first.partitions().get(index).state()
                                 == second.partitions().get(index).state());

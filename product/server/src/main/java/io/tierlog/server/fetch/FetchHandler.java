@@ -240,7 +240,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
 
     private static @Nullable Topic findTopic(MetadataImage image, FetchTopic topic, boolean usesTopicIds) {
         return usesTopicIds
-                ? image.getTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
+                ? image.getVisibleTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
                 : image.getTopic(topic.topic());
     }
 

@@ -128,7 +128,7 @@ public final class OperatorHandler {
         ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (Topic topic : request.topic() == null
                 ? image.topics().values()
-                : List.of(ImageQueries.requireTopic(image, request.topic()))) {
+                : List.of(ImageQueries.requireVisibleOrDeletedTopic(image, request.topic()))) {
             for (int index = 0; index < topic.partitions().size(); index++) {
                 if (topic.partitions().get(index).state().leaderId() == metadata.getBrokerId()) {
                     PartitionId partitionId = new PartitionId(topic.topicId(), index);
@@ -150,7 +150,7 @@ public final class OperatorHandler {
             throw new RequestException(Errors.INVALID_REQUEST, "The request requires the field 'topic'");
         }
         return metadata.confirmImage()
-                .thenCompose(image -> metadata.callController(
-                        createRequest.apply(ImageQueries.requirePartition(image, topic, partitionIndex))));
+                .thenCompose(image -> metadata.callController(createRequest.apply(ImageQueries.requirePartition(
+                        ImageQueries.requireVisibleOrDeletedTopic(image, topic), partitionIndex))));
     }
 }
