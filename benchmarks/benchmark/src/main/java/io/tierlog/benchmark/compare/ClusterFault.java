@@ -11,6 +11,8 @@ enum ClusterFault {
     RESTART,
     /** SIGKILL, and then a start with an erased disk. */
     REBUILD,
+    /** SIGTERM and a start for every broker in turn, each when every ISR is complete. */
+    ROLLING,
     /** The store resets every request until the run ends. */
     OUTAGE
 }

@@ -67,7 +67,7 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
         this.replay = replay;
         fault = config.getFault(load.getWorkload());
         faultDelaySeconds = config.faultDelaySeconds;
-        // Broker 1 never gets the fault.
+        // Broker 1 runs whenever its metadata is read.
         leaders = createLeaderMonitor(1);
     }
 
@@ -104,6 +104,11 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
             store.startOutage();
             return Map.of();
         }
+        if (fault == ClusterFault.ROLLING) {
+            try (TopicAdmin admin = new TopicAdmin(load)) {
+                return restartAllBrokers(admin);
+            }
+        }
         ProcessHandle broker = cluster.getBrokers().get(FAULT_BROKER_ID - 1);
         boolean startsAgain = fault == ClusterFault.RESTART || fault == ClusterFault.REBUILD;
         String signal = startsAgain ? "KILL" : fault.name();
@@ -114,6 +119,23 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
         return startsAgain
                 ? restartBroker(broker)
                 : Map.of("new leaders ms", leaders.waitForNewLeaders(FAULT_BROKER_ID, signalNanos));
+    }
+
+    private Map<String, Double> restartAllBrokers(TopicAdmin admin) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        for (int brokerId = 1; brokerId <= layout.getBrokerCount(); brokerId++) {
+            ProcessHandle broker = cluster.getBrokers().get(brokerId - 1);
+            LOG.info("Sending SIGTERM to broker {}", brokerId);
+            broker.destroy();
+            broker.onExit()
+                    .orTimeout(REBUILD_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .join();
+            cluster.startBroker(brokerId);
+            if (!waitForIsrState(admin, true)) {
+                throw new IOException("brokerId=%d is not in every ISR after %s".formatted(brokerId, REBUILD_TIMEOUT));
+            }
+        }
+        return Map.of("rolling restart seconds", (System.nanoTime() - startNanos) / 1e9);
     }
 
     /** Both times begin with the start command. A time is infinite after its timeout. */

@@ -53,6 +53,7 @@ public final class Comparison {
         LoadConfig.requireRange("repeats", config.repeatCount, 1, 100);
         LoadConfig.requireRange("fault-delay-seconds", config.faultDelaySeconds, 0, 86_400);
         LoadConfig.requireRange("idle-seconds", config.idleSeconds, 0, 86_400);
+        LoadConfig.requireRange("brokers", config.getBrokerCount(load.getWorkload()), 3, 24);
         LoadConfig.requireRange("broker-cores", config.cpusPerBroker, 1, 64);
         if (!systemDirectories.keySet().containsAll(config.systemRates.keySet())) {
             throw new IllegalArgumentException("--system-rate names %s, but the systems are %s"
@@ -85,7 +86,7 @@ public final class Comparison {
 
     /** Passes each run to {@code onResult} as soon as it ends. */
     public void runSystems(Consumer<RunResult> onResult) throws IOException, InterruptedException {
-        CpuLayout layout = CpuLayout.detectLayout(config.cpusPerBroker);
+        CpuLayout layout = CpuLayout.detectLayout(config.getBrokerCount(load.getWorkload()), config.cpusPerBroker);
         Path minioProgram = installMinio();
         for (Map.Entry<String, Path> system : systemDirectories.entrySet()) {
             runSetupCommand(
@@ -162,7 +163,7 @@ public final class Comparison {
                     ? KafkaCluster.start(workspace, layout, store, systemDirectory, security, config.kafkaSettings)
                     : TierlogCluster.start(
                             workspace, layout, store, systemDirectory.resolve("tierlog"), tierlogSettings);
-            load.setBootstrapServers(IntStream.range(0, CpuLayout.BROKER_COUNT)
+            load.setBootstrapServers(IntStream.range(0, layout.getBrokerCount())
                     .mapToObj(index -> "127.0.0.1:" + (workspace.basePort + index))
                     .collect(Collectors.joining(",")));
             if (security != null && !name.equals(KAFKA)) {

@@ -35,13 +35,17 @@ public final class ComparisonConfig {
     @Option(names = "--system-rate", paramLabel = "SYSTEM=RATE", description = "Replaces --rate for one system.")
     Map<String, Double> systemRates = new LinkedHashMap<>();
 
+    @Option(names = "--brokers", description = "Default: 3; 6 for many-clients.")
+    @Nullable
+    Integer brokerCount;
+
     @Option(names = "--broker-cores", description = "Default: ${DEFAULT-VALUE}.")
     int cpusPerBroker = 2;
 
     @Option(
             names = "--fault",
             description =
-                    "One of ${COMPLETION-CANDIDATES}: OUTAGE for the store, the others for one broker. Default: KILL for failover, REBUILD for replay-rebuild.")
+                    "One of ${COMPLETION-CANDIDATES}: OUTAGE for the store, ROLLING for every broker in turn, the others for one broker. Default: KILL for failover, REBUILD for replay-rebuild and many-clients.")
     @Nullable
     ClusterFault fault;
 
@@ -73,10 +77,14 @@ public final class ComparisonConfig {
     @Option(names = "--store-directory", description = "A tmpfs for MinIO. Default: ${DEFAULT-VALUE}.")
     Path storeDirectory = Path.of("/dev/shm");
 
+    int getBrokerCount(Workload workload) {
+        return Objects.requireNonNullElse(brokerCount, workload == Workload.MANY_CLIENTS ? 6 : 3);
+    }
+
     ClusterFault getFault(Workload workload) {
         ClusterFault defaultFault = switch (workload) {
             case FAILOVER -> ClusterFault.KILL;
-            case REPLAY_REBUILD -> ClusterFault.REBUILD;
+            case REPLAY_REBUILD, MANY_CLIENTS -> ClusterFault.REBUILD;
             default -> ClusterFault.NONE;
         };
         return Objects.requireNonNullElse(fault, defaultFault);

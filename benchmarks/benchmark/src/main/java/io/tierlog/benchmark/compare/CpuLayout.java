@@ -17,16 +17,21 @@ import java.util.stream.IntStream;
  * @param supportCpus the CPUs of the controllers and the store, in {@code taskset} syntax like the others
  */
 record CpuLayout(List<String> brokerCpus, String supportCpus, String generatorCpus) {
-    static final int BROKER_COUNT = 3;
+
     private static final int SUPPORT_CPU_COUNT = 3;
 
     /** Divides the CPUs that this process may use. */
-    static CpuLayout detectLayout(int cpusPerBroker) {
+    static CpuLayout detectLayout(int brokerCount, int cpusPerBroker) {
         return divideCpus(
                 parseCpuList(readAllowedCpus()),
                 cpu -> parseCpuList(ProcFiles.readText(
                         Path.of("/sys/devices/system/cpu/cpu" + cpu + "/topology/thread_siblings_list"))),
+                brokerCount,
                 cpusPerBroker);
+    }
+
+    int getBrokerCount() {
+        return brokerCpus.size();
     }
 
     static String readAllowedCpus() {
@@ -34,13 +39,14 @@ record CpuLayout(List<String> brokerCpus, String supportCpus, String generatorCp
                 .orElseThrow();
     }
 
-    static CpuLayout divideCpus(List<Integer> allowedCpus, IntFunction<List<Integer>> getSiblings, int cpusPerBroker) {
+    static CpuLayout divideCpus(
+            List<Integer> allowedCpus, IntFunction<List<Integer>> getSiblings, int brokerCount, int cpusPerBroker) {
         NavigableSet<Integer> freeCpus = new TreeSet<>(allowedCpus);
         String shortage =
                 "The allowed CPUs %s do not suffice for %d brokers with %d CPUs each, %d CPUs for controllers and store, and the generator"
-                        .formatted(allowedCpus, BROKER_COUNT, cpusPerBroker, SUPPORT_CPU_COUNT);
+                        .formatted(allowedCpus, brokerCount, cpusPerBroker, SUPPORT_CPU_COUNT);
         List<String> brokerCpus = new ArrayList<>();
-        for (int index = 0; index < BROKER_COUNT; index++) {
+        for (int index = 0; index < brokerCount; index++) {
             int firstCpu = freeCpus.stream()
                     .filter(cpu -> freeCpus.subSet(cpu, cpu + cpusPerBroker).size() == cpusPerBroker)
                     .findFirst()

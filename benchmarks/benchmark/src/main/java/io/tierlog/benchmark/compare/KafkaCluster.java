@@ -70,7 +70,7 @@ final class KafkaCluster implements Cluster {
             Map<String, String> overrides)
             throws IOException, InterruptedException {
         KafkaCluster cluster = new KafkaCluster(workspace, layout, peerDirectory, security);
-        List<Integer> nodeIds = IntStream.concat(listControllerIds(), IntStream.rangeClosed(1, CpuLayout.BROKER_COUNT))
+        List<Integer> nodeIds = IntStream.concat(listControllerIds(), IntStream.rangeClosed(1, layout.getBrokerCount()))
                 .boxed()
                 .toList();
         for (int nodeId : nodeIds) {

@@ -77,7 +77,11 @@ final class ResourceMonitor implements AutoCloseable {
         Thread.sleep(duration);
         double percentPerCpuSecond = 100.0 / duration.toSeconds();
         Map<String, Double> metrics = new LinkedHashMap<>();
-        metrics.put("idle broker CPU %", brokers.sampleSeconds() * percentPerCpuSecond / CpuLayout.BROKER_COUNT);
+        metrics.put(
+                "idle broker CPU %",
+                brokers.sampleSeconds()
+                        * percentPerCpuSecond
+                        / cluster.getBrokers().size());
         metrics.put(
                 "idle controller CPU %", controllers.sampleSeconds() * percentPerCpuSecond / Cluster.CONTROLLER_COUNT);
         return metrics;

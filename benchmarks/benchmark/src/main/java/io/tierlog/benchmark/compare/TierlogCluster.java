@@ -18,17 +18,19 @@ import org.slf4j.LoggerFactory;
 final class TierlogCluster implements Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(TierlogCluster.class);
 
+    private static final int DEFAULT_BROKER_COUNT = 3;
     private static final String EMBEDDED_STORE_NAME = "store";
 
     private final Workspace workspace;
     private final String launcherCpus;
     private final Path launcher;
     private final Path directory;
-    private final List<String> brokerNames = listNodeNames("broker-", CpuLayout.BROKER_COUNT);
+    private final List<String> brokerNames;
     private final List<String> controllerNames = listNodeNames("controller-", CONTROLLER_COUNT);
     private final Map<String, ProcessHandle> nodes = new ConcurrentHashMap<>();
 
-    private TierlogCluster(Workspace workspace, String launcherCpus, Path launcher) {
+    private TierlogCluster(Workspace workspace, String launcherCpus, Path launcher, int brokerCount) {
+        brokerNames = listNodeNames("broker-", brokerCount);
         this.workspace = workspace;
         this.launcherCpus = launcherCpus;
         this.launcher = launcher;
@@ -38,11 +40,11 @@ final class TierlogCluster implements Cluster {
     static TierlogCluster start(
             Workspace workspace, CpuLayout layout, BenchmarkStore store, Path launcher, Map<String, String> overrides)
             throws IOException, InterruptedException {
-        TierlogCluster cluster = new TierlogCluster(workspace, layout.supportCpus(), launcher);
+        TierlogCluster cluster = new TierlogCluster(workspace, layout.supportCpus(), launcher, layout.getBrokerCount());
         workspace.addCloseAction(cluster::killNodesAndSaveLogs);
         List<String> options = new ArrayList<>(List.of(
                 "--brokers",
-                String.valueOf(CpuLayout.BROKER_COUNT),
+                String.valueOf(layout.getBrokerCount()),
                 "--controllers",
                 String.valueOf(CONTROLLER_COUNT),
                 "--base-port",
@@ -61,7 +63,8 @@ final class TierlogCluster implements Cluster {
     /** Starts the launcher's default cluster, on all the CPUs of this process. */
     static void startWithEmbeddedStore(Workspace workspace, Path launcher, List<String> options)
             throws IOException, InterruptedException {
-        TierlogCluster cluster = new TierlogCluster(workspace, CpuLayout.readAllowedCpus(), launcher);
+        TierlogCluster cluster =
+                new TierlogCluster(workspace, CpuLayout.readAllowedCpus(), launcher, DEFAULT_BROKER_COUNT);
         workspace.addCloseAction(cluster::killNodesAndSaveLogs);
         cluster.runLauncher(
                 Stream.concat(options.stream(), Stream.of("--base-port", String.valueOf(workspace.basePort)))

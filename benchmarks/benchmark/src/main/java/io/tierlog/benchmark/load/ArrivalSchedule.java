@@ -34,7 +34,7 @@ final class ArrivalSchedule {
     long peekArrival(long nowNanos) {
         LoadContext.Phase phase = context.phase;
         if (phase.startNanos() != phaseStartNanos) {
-            nextNanos = phase.startNanos() + drawIntervalNanos(phase.rate());
+            nextNanos = drawArrivalNanos(phase.startNanos(), phase.rate());
             phaseStartNanos = phase.startNanos();
         }
         if (Double.isInfinite(phase.rate())) {
@@ -51,7 +51,7 @@ final class ArrivalSchedule {
         }
         // The count must include this arrival before isExhausted can return true.
         context.scheduledCount.increment();
-        nextNanos = scheduledNanos + drawIntervalNanos(context.phase.rate());
+        nextNanos = drawArrivalNanos(scheduledNanos, context.phase.rate());
         int position = Arrays.binarySearch(cumulativeWeights, random.nextDouble(totalWeight));
         return position >= 0 ? position : -position - 1;
     }
@@ -61,7 +61,10 @@ final class ArrivalSchedule {
         return phaseStartNanos == phase.startNanos() && nextNanos >= phase.endNanos();
     }
 
-    private long drawIntervalNanos(double rate) {
-        return (long) Math.min(random.nextExponential() * 1e9 / (rate * totalWeight), 1e18);
+    private long drawArrivalNanos(long previousNanos, double rate) {
+        return context.config
+                .getWorkload()
+                .getRateProfile()
+                .drawArrivalNanos(random, previousNanos, rate * totalWeight);
     }
 }

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FleetConnection {
     private static final Logger LOG = LoggerFactory.getLogger(FleetConnection.class);
-    private static final int MAX_IN_FLIGHT_COUNT = 5;
+
     private static final int MAX_BACKLOG_COUNT = 1 << 20;
     private static final long METADATA_MAX_AGE_NANOS = TimeUnit.MINUTES.toNanos(5);
     private static final int RETRY_BACKOFF_MS = 100;
@@ -66,7 +66,7 @@ final class FleetConnection {
     /** The scheduled times of the records that have no sequence number yet. */
     private final LongArrayFIFOQueue backlog = new LongArrayFIFOQueue();
     /** Oldest first. While PRODUCING, the first {@code getInFlightCount()} of them are in flight. */
-    private final List<Batch> unacknowledged = new ArrayList<>(MAX_IN_FLIGHT_COUNT);
+    private final List<Batch> unacknowledged = new ArrayList<>();
 
     private State state = State.DISCONNECTED;
     private @Nullable Channel channel;
@@ -244,7 +244,9 @@ final class FleetConnection {
 
     private void sendBatches() {
         // The first batch is sent alone: Kafka accepts any sequence number from a producer that it does not know.
-        int maxInFlightCount = nextSequence > unacknowledged.size() ? MAX_IN_FLIGHT_COUNT : 1;
+        int maxInFlightCount = nextSequence > unacknowledged.size()
+                ? context.config.getWorkload().getMaxInFlightCount()
+                : 1;
         Channel written = null;
         while (state == State.PRODUCING && getInFlightCount() < maxInFlightCount) {
             if (getInFlightCount() == unacknowledged.size()) {

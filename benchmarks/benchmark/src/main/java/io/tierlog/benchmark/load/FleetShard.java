@@ -46,7 +46,7 @@ final class FleetShard {
         this.bootstrap = bootstrap;
         this.requestTimeoutMs = requestTimeoutMs;
         eventLoop = bootstrap.config().group().next();
-        compression = Compression.of(context.config.getCodec()).build();
+        compression = Compression.of(context.config.getCodecs().getFirst()).build();
         schedule = context.createSchedule(keyIndexes);
         for (int keyIndex : keyIndexes) {
             connections.add(new FleetConnection(this, keyIndex));

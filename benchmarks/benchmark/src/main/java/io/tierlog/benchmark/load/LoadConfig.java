@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -56,17 +58,22 @@ public final class LoadConfig {
     @Option(names = "--skew", description = "Zipf exponent of the keys; 0 is uniform.")
     private @Nullable Double skew;
 
-    @Option(names = "--record-bytes", description = "Mean value size; sizes vary by 20%%. Default: ${DEFAULT-VALUE}.")
-    private int recordBytes = 1000;
+    @Option(names = "--record-bytes", description = "Mean value size; sizes vary by 20%%.")
+    private @Nullable Integer recordBytes;
 
     @Option(names = "--incompressible", description = "Send random bytes instead of JSON events.")
     private boolean incompressible;
 
-    @Option(names = "--codec", description = "none, gzip, snappy, lz4 or zstd. Default: ${DEFAULT-VALUE}.")
-    private String codec = "none";
+    @Option(names = "--codec", description = "none, gzip, snappy, lz4 or zstd.")
+    private @Nullable String codec;
 
-    @Option(names = "--consumer-sets", description = "Each set reads every partition. Default: ${DEFAULT-VALUE}.")
-    private int consumerSetCount = 1;
+    @Option(names = "--consumer-sets", description = "Each set reads every partition.")
+    private @Nullable Integer consumerSetCount;
+
+    @Option(
+            names = "--lag-seconds",
+            description = "One more consumer starts this far behind in each step. Default: 30 for lagging-consumer.")
+    private @Nullable Integer lagSeconds;
 
     @Option(names = "--consumers", description = "Consumers in a set. Default: ${DEFAULT-VALUE}.")
     private int consumerCount = 4;
@@ -219,20 +226,30 @@ public final class LoadConfig {
         return replicationFactor;
     }
 
+    /** Returns the mean value size of all producers, without their weights. */
     public int getRecordBytes() {
-        return recordBytes;
+        return getRecordSizes().stream().mapToInt(Integer::intValue).sum()
+                / getRecordSizes().size();
+    }
+
+    List<Integer> getRecordSizes() {
+        return recordBytes == null ? workload.getRecordSizes() : List.of(recordBytes);
     }
 
     public boolean isIncompressible() {
         return incompressible;
     }
 
-    public String getCodec() {
-        return codec;
+    List<String> getCodecs() {
+        return codec == null ? workload.getCodecs() : List.of(codec);
+    }
+
+    int getLagSeconds() {
+        return Objects.requireNonNullElse(lagSeconds, workload == Workload.LAGGING_CONSUMER ? 30 : 0);
     }
 
     public int getConsumerSetCount() {
-        return consumerSetCount;
+        return Objects.requireNonNullElse(consumerSetCount, workload.getConsumerSetCount());
     }
 
     public int getConsumerCount() {
@@ -313,8 +330,7 @@ public final class LoadConfig {
         Map<String, String> settings = new LinkedHashMap<>();
         settings.put("min.insync.replicas", String.valueOf(Math.min(2, replicationFactor)));
         settings.put("remote.storage.enable", "true");
-        settings.put(
-                "segment.bytes", String.valueOf((workload.producerType == Workload.ProducerType.BULK ? 64 : 32) << 20));
+        settings.put("segment.bytes", String.valueOf(workload.getSegmentBytes()));
         settings.put("segment.ms", "300000");
         settings.put("segment.jitter.ms", topicOverrides.getOrDefault("segment.ms", "300000"));
         settings.put("local.retention.ms", "10000");
@@ -340,10 +356,15 @@ public final class LoadConfig {
 
     /** Producers retry without a time limit, so that every record has a known outcome. */
     public Map<String, Object> getProducerProperties(boolean largeBatches) {
+        return getProducerProperties(largeBatches, 0);
+    }
+
+    Map<String, Object> getProducerProperties(boolean largeBatches, int producerIndex) {
         Map<String, Object> properties = getClientProperties();
         properties.putIfAbsent("acks", "all");
         properties.putIfAbsent("enable.idempotence", "true");
-        properties.putIfAbsent("compression.type", codec);
+        properties.putIfAbsent(
+                "compression.type", getCodecs().get(producerIndex % getCodecs().size()));
         properties.putIfAbsent("delivery.timeout.ms", Integer.MAX_VALUE);
         properties.putIfAbsent("max.block.ms", Integer.MAX_VALUE);
         if (getMaxMessageBytes() > DEFAULT_MESSAGE_LIMIT_BYTES) {
@@ -356,7 +377,7 @@ public final class LoadConfig {
             properties.putIfAbsent("buffer.memory", 64 << 20);
         } else {
             properties.putIfAbsent("linger.ms", 5);
-            properties.putIfAbsent("max.in.flight.requests.per.connection", 1);
+            properties.putIfAbsent("max.in.flight.requests.per.connection", workload.getMaxInFlightCount());
         }
         return properties;
     }
@@ -377,8 +398,9 @@ public final class LoadConfig {
         requireRange("producers", getProducerCount(), 1, 1_000_000);
         requireRange("keys", Objects.requireNonNullElse(keyCount, 1), 1, 10_000_000);
         requireRange("skew", Objects.requireNonNullElse(skew, 0.0), 0, 10);
-        requireRange("record-bytes", recordBytes, MIN_RECORD_BYTES, MAX_RECORD_BYTES);
-        requireRange("consumer-sets", consumerSetCount, 1, 1000);
+        requireRange("record-bytes", getRecordBytes(), MIN_RECORD_BYTES, MAX_RECORD_BYTES);
+        requireRange("consumer-sets", getConsumerSetCount(), 1, 1000);
+        requireRange("lag-seconds", getLagSeconds(), 0, 86_400);
         requireRange("consumers", consumerCount, 1, 1000);
         requireRange("generator-count", generatorCount, 1, getPartitionCount());
         requireRange("generator-index", generatorIndex, 0, generatorCount - 1);
@@ -386,7 +408,7 @@ public final class LoadConfig {
         requireRange("direct-connections", directConnectionCount, 0, isFleet() ? 0 : 1_000_000);
         requireRange("direct-share", directShare, 0.0001, 0.9999);
         devices.validateParameters(workload);
-        Compression.of(codec);
+        getCodecs().forEach(Compression::of);
         if (generatorCount > 1 && topic.equals(defaultTopic)) {
             throw new IllegalArgumentException("generator-count=" + generatorCount + " needs --topic");
         }
@@ -402,6 +424,6 @@ public final class LoadConfig {
     }
 
     private int getMaxMessageBytes() {
-        return recordBytes * 2;
+        return Collections.max(getRecordSizes()) * 2;
     }
 }

@@ -38,13 +38,15 @@ final class StockProducers implements Producers {
                     .toArray();
             if (keyIndexes.length > 0) {
                 KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(
-                        config.getProducerProperties(largeBatches),
+                        config.getProducerProperties(largeBatches, index),
                         new ByteArraySerializer(),
                         new ByteArraySerializer());
                 ArrivalSchedule schedule = context.createSchedule(keyIndexes);
                 producers.add(producer);
+                int recordBytes = config.getRecordSizes()
+                        .get(index % config.getRecordSizes().size());
                 threads.add(context.violations.startThread(
-                        "load-producer-" + index, () -> sendRecords(producer, schedule, keyIndexes)));
+                        "load-producer-" + index, () -> sendRecords(producer, schedule, keyIndexes, recordBytes)));
             }
         }
     }
@@ -54,7 +56,8 @@ final class StockProducers implements Producers {
                 % context.config.getProducerCount();
     }
 
-    private void sendRecords(KafkaProducer<byte[], byte[]> producer, ArrivalSchedule schedule, int[] keyIndexes) {
+    private void sendRecords(
+            KafkaProducer<byte[], byte[]> producer, ArrivalSchedule schedule, int[] keyIndexes, int recordBytes) {
         SplittableRandom random = new SplittableRandom();
         long[] nextSequences = new long[keyIndexes.length];
         try {
@@ -76,7 +79,7 @@ final class StockProducers implements Producers {
                             producer,
                             keyIndex,
                             context.recordFactory.createValue(
-                                    random, keyIndex, nextSequences[index]++, scheduledNanos));
+                                    random, recordBytes, keyIndex, nextSequences[index]++, scheduledNanos));
                 }
             }
         } catch (KafkaException | IllegalStateException e) {
@@ -108,7 +111,7 @@ final class StockProducers implements Producers {
 
     @Override
     public double getBatchSizeRatio() {
-        double compressionRatio = context.config.getCodec().equals("none")
+        double compressionRatio = context.config.getCodecs().equals(List.of("none"))
                 ? 1
                 : producers.stream()
                         .flatMap(producer -> producer.metrics().values().stream())

@@ -40,8 +40,13 @@ public final class RecordFactory {
 
     /** Returns a value whose size is uniform within 20% of the mean. */
     public byte[] createValue(RandomGenerator random, int keyIndex, long sequence, long scheduledNanos) {
-        int spread = meanRecordBytes / 5;
-        int size = random.nextInt(meanRecordBytes - spread, meanRecordBytes + spread + 1);
+        return createValue(random, meanRecordBytes, keyIndex, sequence, scheduledNanos);
+    }
+
+    /** Returns a value whose size is uniform within 20% of {@code meanBytes}. */
+    public byte[] createValue(RandomGenerator random, int meanBytes, int keyIndex, long sequence, long scheduledNanos) {
+        int spread = meanBytes / 5;
+        int size = random.nextInt(meanBytes - spread, meanBytes + spread + 1);
         int start = random.nextInt(pool.length - size);
         byte[] value = Arrays.copyOfRange(pool, start, start + size);
         RecordFormat.writeHeader(value, runId, keyIndex, sequence, scheduledNanos);

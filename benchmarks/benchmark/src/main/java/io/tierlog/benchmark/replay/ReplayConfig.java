@@ -52,20 +52,23 @@ public final class ReplayConfig {
     }
 
     int getPartitionCount(LoadConfig live) {
-        return Objects.requireNonNullElse(partitionCount, isRebuild(live) ? 100 : Math.clamp(getJobCount(live), 1, 32));
+        return Objects.requireNonNullElse(
+                partitionCount, hasThrottledJobs(live) ? 100 : Math.clamp(getJobCount(live), 1, 32));
     }
 
     long getRecordsPerPartition(LoadConfig live) {
-        double megabytes = Objects.requireNonNullElse(historyMegabytes, isRebuild(live) ? 8000.0 : 4000.0);
+        double megabytes = Objects.requireNonNullElse(historyMegabytes, hasThrottledJobs(live) ? 8000.0 : 4000.0);
         return (long) (megabytes * 1e6 / live.getRecordBytes() / getPartitionCount(live));
     }
 
     double getJobBytesPerSecond(LoadConfig live) {
-        return 1e6 * Objects.requireNonNullElse(jobMegabytesPerSecond, isRebuild(live) ? 1 : Double.POSITIVE_INFINITY);
+        return 1e6
+                * Objects.requireNonNullElse(
+                        jobMegabytesPerSecond, hasThrottledJobs(live) ? 1 : Double.POSITIVE_INFINITY);
     }
 
     boolean isIncompressible(LoadConfig live) {
-        return live.isIncompressible() || isRebuild(live);
+        return live.isIncompressible() || hasThrottledJobs(live);
     }
 
     /** Throws {@link IllegalArgumentException} if a parameter is out of range. */
@@ -76,7 +79,7 @@ public final class ReplayConfig {
         LoadConfig.requireRange("replay-job-rate", getJobBytesPerSecond(live) / 1e6, 0.001, Double.POSITIVE_INFINITY);
     }
 
-    private static boolean isRebuild(LoadConfig live) {
-        return live.getWorkload() == Workload.REPLAY_REBUILD;
+    private static boolean hasThrottledJobs(LoadConfig live) {
+        return live.getWorkload() == Workload.REPLAY_REBUILD || live.getWorkload() == Workload.MANY_CLIENTS;
     }
 }

@@ -2,6 +2,7 @@ package io.tierlog.benchmark.replay;
 
 import io.tierlog.benchmark.load.LoadConfig;
 import io.tierlog.benchmark.load.TopicAdmin;
+import io.tierlog.benchmark.load.Workload;
 import io.tierlog.benchmark.records.RecordFactory;
 import io.tierlog.benchmark.records.RecordFormat;
 import io.tierlog.benchmark.verify.Violations;
@@ -49,6 +50,9 @@ final class ReplayHistory {
                 "-1",
                 "retention.bytes",
                 "-1"));
+        if (live.getWorkload() == Workload.MANY_CLIENTS) {
+            settings.put("segment.bytes", String.valueOf(4 << 20));
+        }
         try (TopicAdmin admin = new TopicAdmin(live)) {
             admin.createTopic(config.getTopic(live), partitionCount, live.getReplicationFactor(), settings);
             Map<TopicPartition, Long> initialOffsets =

@@ -1,6 +1,7 @@
 package io.tierlog.benchmark.run;
 
 import io.tierlog.benchmark.load.DeviceFleet;
+import io.tierlog.benchmark.load.LaggingConsumer;
 import io.tierlog.benchmark.load.LoadConfig;
 import io.tierlog.benchmark.load.LoadGenerator;
 import io.tierlog.benchmark.measure.Latency;
@@ -128,6 +129,7 @@ public final class WorkloadRunner {
         if (devices != null) {
             devices.startUploads();
         }
+        LaggingConsumer laggingConsumer = LaggingConsumer.start(loadConfig);
         int endSecond = startSecond;
         do {
             timeline.waitUntilSecond(++endSecond);
@@ -142,6 +144,10 @@ public final class WorkloadRunner {
         if (devices != null) {
             clusterMetrics.putAll(devices.verifyUploads(timeline, startSecond));
             violations.addAll(devices.getViolations());
+        }
+        if (laggingConsumer != null) {
+            clusterMetrics.putAll(laggingConsumer.waitForMetrics());
+            violations.addAll(laggingConsumer.getViolations());
         }
         return new StepResult(
                 rate,
