@@ -14,13 +14,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.CaseInsensitiveValidString;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** The definitions of the topic settings, with Kafka's names and types. */
@@ -59,8 +62,26 @@ final class TopicSettings {
                     CaseInsensitiveValidString.in("CreateTime", LOG_APPEND_TIME)),
             new Definition("message.timestamp.after.max.ms", LONG, UNLIMITED, atLeast(0)),
             new Definition("message.timestamp.before.max.ms", LONG, UNLIMITED, atLeast(0)),
+            new Definition(
+                    "cleanup.policy",
+                    LIST,
+                    "delete",
+                    (name, value) -> ((List<?>) value)
+                            .forEach(policy -> CaseInsensitiveValidString.in("compact", "delete")
+                                    .ensureValid(name, policy))),
+            new Definition("delete.retention.ms", LONG, "86400000", atLeast(0)),
+            new Definition("max.compaction.lag.ms", LONG, UNLIMITED, atLeast(1)),
+            new Definition("min.compaction.lag.ms", LONG, "0", atLeast(0)),
+            new Definition("min.cleanable.dirty.ratio", DOUBLE, "0.5", between(0, 1)),
+            new Definition(
+                    "compression.type",
+                    STRING,
+                    "producer",
+                    CaseInsensitiveValidString.in("producer", "uncompressed", "gzip", "snappy", "lz4", "zstd")),
+            new Definition("compression.gzip.level", INT, "-1", between(-1, 9)),
+            new Definition("compression.lz4.level", INT, "9", between(1, 17)),
+            new Definition("compression.zstd.level", INT, "3", between(-131072, 22)),
             // Any other value of these settings would request behavior that does not exist.
-            defineFixedSetting("cleanup.policy", LIST, "delete", "compaction is not supported"),
             defineFixedSetting("remote.storage.enable", BOOLEAN, "true", "every topic is tiered"),
             defineFixedSetting("remote.log.copy.disable", BOOLEAN, "false", "every topic is tiered"),
             defineFixedSetting(
@@ -68,26 +89,13 @@ final class TopicSettings {
                     BOOLEAN,
                     "false",
                     "an unclean election loses acknowledged records"),
-            defineFixedSetting(
-                    "compression.type",
-                    STRING,
-                    "producer",
-                    "brokers do not recompress; set compression.type in the producer"),
-            // These settings have no effect. They tune a feature that is refused, or a mechanism that clients cannot
-            // observe.
-            new Definition("compression.gzip.level", INT, "-1", between(-1, 9)),
-            new Definition("compression.lz4.level", INT, "9", between(1, 17)),
-            new Definition("compression.zstd.level", INT, "3", between(-131072, 22)),
-            new Definition("delete.retention.ms", LONG, "86400000", atLeast(0)),
+            // These settings have no effect. They tune a mechanism that clients cannot observe.
             new Definition("file.delete.delay.ms", LONG, "60000", atLeast(0)),
             new Definition("flush.messages", LONG, UNLIMITED, atLeast(1)),
             new Definition("flush.ms", LONG, UNLIMITED, atLeast(0)),
             new Definition("follower.replication.throttled.replicas", LIST, "", ANY_VALUE),
             new Definition("leader.replication.throttled.replicas", LIST, "", ANY_VALUE),
             new Definition("index.interval.bytes", INT, "4096", atLeast(0)),
-            new Definition("max.compaction.lag.ms", LONG, UNLIMITED, atLeast(1)),
-            new Definition("min.compaction.lag.ms", LONG, "0", atLeast(0)),
-            new Definition("min.cleanable.dirty.ratio", DOUBLE, "0.5", between(0, 1)),
             new Definition("message.downconversion.enable", BOOLEAN, "true", ANY_VALUE),
             new Definition("preallocate", BOOLEAN, "false", ANY_VALUE),
             new Definition("remote.log.delete.on.disable", BOOLEAN, "false", ANY_VALUE),
@@ -130,16 +138,47 @@ final class TopicSettings {
                 (int) getNumber("segment.bytes"),
                 getNumber("segment.ms"),
                 getNumber("segment.jitter.ms"),
-                getTotalLimit("retention.ms"),
-                getTotalLimit("retention.bytes"),
+                hasCleanupPolicy("delete") ? getTotalLimit("retention.ms") : -1,
+                hasCleanupPolicy("delete") ? getTotalLimit("retention.bytes") : -1,
                 getLocalLimit("retention.ms"),
                 getLocalLimit("retention.bytes"),
                 (int) getNumber("max.message.bytes"),
                 getValue("message.timestamp.type").equalsIgnoreCase(LOG_APPEND_TIME),
                 getNumber("message.timestamp.before.max.ms"),
                 getNumber("message.timestamp.after.max.ms"),
-                null,
-                null);
+                hasCleanupPolicy("compact") ? createCompactionConfig() : null,
+                createCompressionConfig());
+    }
+
+    private boolean hasCleanupPolicy(String policy) {
+        return Stream.of(getValue("cleanup.policy").split(",", -1))
+                .map(String::trim)
+                .anyMatch(policy::equalsIgnoreCase);
+    }
+
+    private CompactionConfig createCompactionConfig() {
+        long minLagMs = getNumber("min.compaction.lag.ms");
+        long maxLagMs = getNumber("max.compaction.lag.ms");
+        if (minLagMs > maxLagMs) {
+            throw createError(
+                    "min.compaction.lag.ms=%d must not exceed max.compaction.lag.ms=%d".formatted(minLagMs, maxLagMs));
+        }
+        return new CompactionConfig(
+                getNumber("delete.retention.ms"),
+                minLagMs,
+                maxLagMs,
+                Double.parseDouble(getValue("min.cleanable.dirty.ratio")));
+    }
+
+    private @Nullable CompressionConfig createCompressionConfig() {
+        return switch (getValue("compression.type").toLowerCase(Locale.ROOT)) {
+            case "uncompressed" -> new CompressionConfig(CompressionType.NONE.id, 0);
+            case "snappy" -> new CompressionConfig(CompressionType.SNAPPY.id, 0);
+            case "gzip" -> new CompressionConfig(CompressionType.GZIP.id, (int) getNumber("compression.gzip.level"));
+            case "lz4" -> new CompressionConfig(CompressionType.LZ4.id, (int) getNumber("compression.lz4.level"));
+            case "zstd" -> new CompressionConfig(CompressionType.ZSTD.id, (int) getNumber("compression.zstd.level"));
+            default -> null;
+        };
     }
 
     private long getTotalLimit(String name) {

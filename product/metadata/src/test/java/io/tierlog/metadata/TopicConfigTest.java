@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.common.RequestException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -61,15 +62,14 @@ class TopicConfigTest {
         "retention.ms,soon",
         "retention.ms,-2",
         "min.insync.replicas,0",
-        "cleanup.policy,compact",
-        "cleanup.policy,'compact,delete'",
+        "cleanup.policy,archive",
+        "min.cleanable.dirty.ratio,1.5",
         "remote.storage.enable,false",
         "unclean.leader.election.enable,true",
         "local.retention.ms,15552000001",
         "local.retention.ms,-1",
         "max.message.bytes,16777217",
-        "compression.type,zstd",
-        "compression.type,uncompressed",
+        "compression.type,brotli",
         "message.timestamp.type,Now"
     })
     void namesTheInvalidValue(String name, String value) {
@@ -78,6 +78,21 @@ class TopicConfigTest {
                 .withMessageContainingAll(name, value)
                 .extracting(RequestException::getError)
                 .isEqualTo(Errors.INVALID_CONFIG);
+    }
+
+    @Test
+    void appliesRetentionOnlyUnderTheDeletePolicy() {
+        TopicConfig compacted = TopicConfig.parseSettings(Map.of("cleanup.policy", "Compact", "retention.bytes", "5"));
+        TopicConfig both = TopicConfig.parseSettings(Map.of("cleanup.policy", "compact, delete", "retention.ms", "7"));
+
+        assertThat(List.of(compacted.retentionMs(), compacted.retentionBytes(), both.retentionMs()))
+                .containsExactly(-1L, -1L, 7L);
+        assertThat(compacted.compaction())
+                .isEqualTo(both.compaction())
+                .isEqualTo(new CompactionConfig(86_400_000, 0, Long.MAX_VALUE, 0.5));
+        assertThatThrownBy(() -> TopicConfig.parseSettings(Map.of(
+                        "cleanup.policy", "compact", "min.compaction.lag.ms", "9", "max.compaction.lag.ms", "8")))
+                .hasMessageContaining("min.compaction.lag.ms=9");
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalStorage;
+import io.tierlog.tiering.compaction.CompactionResources;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.pressure.DiskMonitor;
@@ -74,6 +75,14 @@ public final class BrokerTiering {
                 uploadResources,
                 uploadClient,
                 scrubber,
+                new CompactionResources(
+                        environment,
+                        config.compactor(),
+                        config.chunkBytes(),
+                        codec,
+                        coldReads,
+                        controller,
+                        retryPolicy),
                 new EarlyCloseBudget(diskMonitor::getCapacityBytes),
                 environment);
     }

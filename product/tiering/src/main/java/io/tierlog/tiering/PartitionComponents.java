@@ -2,6 +2,8 @@ package io.tierlog.tiering;
 
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.tiering.compaction.CompactionResources;
+import io.tierlog.tiering.compaction.PartitionCompactor;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
@@ -28,6 +30,7 @@ final class PartitionComponents {
     private final UploadResources uploadResources;
     private final UploadClient uploadClient;
     private final Scrubber scrubber;
+    private final CompactionResources compaction;
     private final NodeEnvironment environment;
     private final EarlyCloseBudget earlyCloseBudget;
     private final LongAdder evictedBytes;
@@ -40,6 +43,7 @@ final class PartitionComponents {
             UploadResources uploadResources,
             UploadClient uploadClient,
             Scrubber scrubber,
+            CompactionResources compaction,
             EarlyCloseBudget earlyCloseBudget,
             NodeEnvironment environment) {
         this.environment = environment;
@@ -51,6 +55,7 @@ final class PartitionComponents {
         this.uploadResources = uploadResources;
         this.uploadClient = uploadClient;
         this.scrubber = scrubber;
+        this.compaction = compaction;
         this.evictedBytes = environment
                 .metrics()
                 .createCounter("tiering_evicted_bytes_total", "Bytes of local segments deleted after their upload.");
@@ -74,6 +79,10 @@ final class PartitionComponents {
 
     LeaderUploads createUploads(TieringInputs replica, int leaderEpoch) {
         return new LeaderUploads(uploadResources, uploadClient, retryPolicy, coldReads, replica, leaderEpoch);
+    }
+
+    PartitionCompactor createCompactor(TieringInputs replica, LeaderUploads uploads, int leaderEpoch) {
+        return new PartitionCompactor(compaction, uploads.getCompactedUploads(), replica, leaderEpoch);
     }
 
     RemoteRetention createRetention(TieringInputs replica, int leaderEpoch) {

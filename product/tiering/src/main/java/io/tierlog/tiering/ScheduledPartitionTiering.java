@@ -10,6 +10,7 @@ import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.compaction.PartitionCompactor;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.pressure.BacklogAge;
 import io.tierlog.tiering.pressure.DiskMonitor;
@@ -39,7 +40,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     /** The backlog age from which segments with only deleted or superseded records are no longer uploaded. */
     private static final long UPLOAD_DELAY_LIMIT_MS = 5_000;
 
-    private record Leadership(LeaderUploads uploads, RemoteRetention retention) {}
+    private record Leadership(LeaderUploads uploads, RemoteRetention retention, PartitionCompactor compactor) {}
 
     private final TieringScheduler shard;
     private final LocalLog log;
@@ -101,8 +102,11 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     @Override
     public void startLeading(int leaderEpoch) {
         stopLeading();
+        LeaderUploads uploads = components.createUploads(this, leaderEpoch);
         leadership = new Leadership(
-                components.createUploads(this, leaderEpoch), components.createRetention(this, leaderEpoch));
+                uploads,
+                components.createRetention(this, leaderEpoch),
+                components.createCompactor(this, uploads, leaderEpoch));
         requestEvaluation();
     }
 
@@ -122,6 +126,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         epochMarkerCommitted = false;
         if (leadership != null) {
             leadership.uploads().stopUploads();
+            leadership.compactor().stopCompaction();
             closer.stopLeading();
             leadership = null;
             isrPressure = 0;
@@ -297,6 +302,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
                 deadlineMs = Math.min(deadlineMs, getImage().clusterTimeMs() + 1);
             }
             deadlineMs = Math.min(deadlineMs, leadership.retention().evaluateState(reportedBacklogBytes));
+            deadlineMs = Math.min(deadlineMs, leadership.compactor().evaluateState());
         }
         LocalSegment openSegment = closer.findOpenSegment();
         backlogAge.recordBacklog(

@@ -3,10 +3,12 @@ package io.tierlog.tiering;
 import static io.tierlog.common.config.ConfigChecks.checkMinimum;
 
 import io.tierlog.common.config.ProcessBudget;
+import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.OptionalLong;
 
 /**
@@ -21,7 +23,8 @@ public record TieringConfig(
         int chunkBytes,
         UploadConfig uploads,
         ColdReadConfig coldReads,
-        ScrubConfig scrub) {
+        ScrubConfig scrub,
+        CompactorConfig compactor) {
     private static final int MIB = 1 << 20;
 
     public TieringConfig {
@@ -57,6 +60,7 @@ public record TieringConfig(
                         chunkCacheBytes,
                         indexCacheBytes,
                         /* maxReadAheadBytes= */ 96 * MIB),
-                scrub);
+                scrub,
+                new CompactorConfig(budget.heap().compactionBytes(), /* passInterval= */ Duration.ofSeconds(5)));
     }
 }

@@ -42,7 +42,8 @@ class ColdReadTest {
                     /* chunkCacheBytes= */ 2560 << 10,
                     /* indexCacheBytes= */ 4 << 20,
                     /* maxReadAheadBytes= */ 384 << 10),
-            ScrubConfig.DISABLED);
+            ScrubConfig.DISABLED,
+            TieringFixture.TINY_CONFIG.compactor());
 
     private static final int FETCH_BYTES = 4096;
 

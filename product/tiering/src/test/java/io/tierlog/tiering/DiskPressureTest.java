@@ -36,7 +36,8 @@ class DiskPressureTest {
                             /* chunkCacheBytes= */ 1 << 20,
                             /* indexCacheBytes= */ 1 << 20,
                             /* maxReadAheadBytes= */ 1 << 20),
-                    ScrubConfig.DISABLED));
+                    ScrubConfig.DISABLED,
+                    TieringFixture.TINY_CONFIG.compactor()));
     private final Simulation simulation = fixture.simulation;
     private final long[] nextWriteNanos = new long[2];
     private final long[] writtenBytes = new long[2];

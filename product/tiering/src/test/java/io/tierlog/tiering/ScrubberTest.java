@@ -100,7 +100,8 @@ class ScrubberTest {
                 2 * old.chunkBytes(),
                 old.uploads(),
                 old.coldReads(),
-                old.scrub());
+                old.scrub(),
+                TieringFixture.TINY_CONFIG.compactor());
         fixture.changeEpoch(true);
         damageObject(getKey(0), Damage.CHUNK);
         byte[] damagedBytes = bucket.findObject(getKey(0)).clone();

@@ -20,6 +20,7 @@ import io.tierlog.storage.SegmentFileConfig;
 import io.tierlog.storage.SpareFileConfig;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.WalConfig;
+import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.read.ColdReadResult;
@@ -321,6 +322,7 @@ final class TieringFixture {
                         /* chunkCacheBytes= */ 32 << 10,
                         /* indexCacheBytes= */ 8 << 10,
                         /* maxReadAheadBytes= */ 8 << 10),
-                scrub);
+                scrub,
+                new CompactorConfig(/* memoryBytes= */ 2 << 10, /* passInterval= */ Duration.ofMillis(500)));
     }
 }

@@ -61,7 +61,9 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
 
     @Override
     public @Nullable TailRange findTailRange(long offset, int maxBytes) {
-        return offset < log.getStartOffset() ? null : log.findTailRange(offset, log.getHighWatermark(), maxBytes);
+        return offset < Math.max(log.getStartOffset(), remoteLog.getCompaction().compactedEndOffset())
+                ? null
+                : log.findTailRange(offset, log.getHighWatermark(), maxBytes);
     }
 
     @Override

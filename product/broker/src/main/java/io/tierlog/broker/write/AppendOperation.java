@@ -53,6 +53,12 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     }
 
     @Override
+    public void replaceBatch(ByteBuf copy) {
+        releaseBatch();
+        batch = copy;
+    }
+
+    @Override
     public void onValidated() {
         link.requests().postTask(this);
     }

@@ -41,6 +41,9 @@ public final class ValidationScheduler {
     public interface Task {
         ByteBuf getBatch();
 
+        /** Releases the batch, and takes its recompressed {@code copy} instead. */
+        void replaceBatch(ByteBuf copy);
+
         void onValidated();
 
         void onRefused(RequestException refusal);
@@ -53,6 +56,7 @@ public final class ValidationScheduler {
     private final List<ValidationLane> lanes;
     private final BatchValidator validator = new BatchValidator();
     private final ArrayDeque<WaitingTask> waitingTasks = new ArrayDeque<>();
+    private final RecompressionQueue recompressions;
     private final LongAdder offloadedCount;
     private long workBytes;
     private boolean isResetScheduled;
@@ -61,6 +65,7 @@ public final class ValidationScheduler {
         this.loop = loop;
         this.clock = clock;
         this.lanes = lanes;
+        recompressions = new RecompressionQueue(loop);
         offloadedCount = metrics.createCounter(
                 "batch_validations_offloaded_total",
                 "Compressed batches that were too large to validate on an event loop");
@@ -68,7 +73,7 @@ public final class ValidationScheduler {
 
     /**
      * Calls one method of {@code task} on this event loop, possibly within the call, and then completes the future. Only
-     * uncompressed batches keep their order if the caller does not wait for it.
+     * batches that are and stay uncompressed keep their order if the caller does not wait for it.
      */
     public CompletableFuture<Void> validateBatch(Task task, TopicConfig config) {
         if (waitingTasks.isEmpty() && workBytes < ITERATION_WORK_BYTES) {
@@ -102,6 +107,13 @@ public final class ValidationScheduler {
                 isCompressed(batch)
                         ? DECODER_WORK_BYTES + batch.readableBytes()
                         : batch.readableBytes() / COPY_WORK_DIVISOR);
+        return finishTask(task, config, lanes.getFirst());
+    }
+
+    private CompletableFuture<Void> finishTask(Task task, TopicConfig config, ValidationLane lane) {
+        if (RecompressionQueue.needsRecompression(task.getBatch(), config)) {
+            return recompressions.recompressBatch(task, config, lane.worker());
+        }
         task.onValidated();
         return COMPLETED;
     }
@@ -115,8 +127,8 @@ public final class ValidationScheduler {
                                 tryValidation(new BatchValidator(), batch, waiting.config(), lane.workLimitBytes())),
                 isValid -> {
                     if (isValid) {
-                        waiting.task().onValidated();
-                        waiting.completion().complete(null);
+                        Futures.forwardOutcome(
+                                finishTask(waiting.task(), waiting.config(), lane), waiting.completion());
                     } else {
                         startInLane(laneIndex + 1, waiting);
                     }
@@ -136,7 +148,7 @@ public final class ValidationScheduler {
         if (batch.readableBytes() > workLimitBytes / EXPECTED_RATIO && isCompressed(batch)) {
             return false;
         }
-        return config.useLogAppendTime()
+        boolean isValid = config.useLogAppendTime()
                 ? threadValidator.validateWithinLimit(
                         batch,
                         config.maxMessageBytes(),
@@ -149,6 +161,10 @@ public final class ValidationScheduler {
                         BatchValidator.CREATE_TIME,
                         TimestampRange.createRange(clock, config.timestampBeforeMaxMs(), config.timestampAfterMaxMs()),
                         workLimitBytes);
+        if (isValid && config.compaction() != null) {
+            threadValidator.requireKeys();
+        }
+        return isValid;
     }
 
     private static boolean isCompressed(ByteBuf batch) {

@@ -21,7 +21,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class ValidationSchedulerTest {
-    private static final TopicConfig CONFIG = TopicConfig.parseSettings(Map.of());
+    private final List<ByteBuf> copies = new ArrayList<>();
+    private TopicConfig config = TopicConfig.parseSettings(Map.of());
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedNode node = simulation.createNode("broker");
@@ -73,6 +74,21 @@ class ValidationSchedulerTest {
         assertThat(completions).allMatch(CompletableFuture::isDone);
     }
 
+    @Test
+    void boundsTheMemoryOfRecompressedBatches() {
+        config = TopicConfig.parseSettings(Map.of("compression.type", "uncompressed"));
+        simulation.await(validateBatch("oversized", Compression.gzip().build(), 2 << 20));
+        assertThat(outcomes).containsExactly("oversized: MESSAGE_TOO_LARGE");
+        IntStream.range(0, 30)
+                .forEach(_ -> validateBatch("expanding", Compression.gzip().build(), 900_000));
+        for (int releasedCount = 0; releasedCount < 30; copies.clear()) {
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(copies).hasSizeBetween(1, 10).allMatch(copy -> copy.readableBytes() > 900_000);
+            releasedCount += copies.size();
+            copies.forEach(ByteBuf::release);
+        }
+    }
+
     private CompletableFuture<Void> validateBatch(String name, Compression codec, int valueBytes) {
         ByteBuf batch =
                 Unpooled.copiedBuffer(MemoryRecords.withRecords(codec, new SimpleRecord(1000, new byte[valueBytes]))
@@ -85,6 +101,11 @@ class ValidationSchedulerTest {
                     }
 
                     @Override
+                    public void replaceBatch(ByteBuf copy) {
+                        copies.add(copy);
+                    }
+
+                    @Override
                     public void onValidated() {
                         outcomes.add(name);
                     }
@@ -94,6 +115,6 @@ class ValidationSchedulerTest {
                         outcomes.add(name + ": " + refusal.getError().name());
                     }
                 },
-                CONFIG);
+                config);
     }
 }

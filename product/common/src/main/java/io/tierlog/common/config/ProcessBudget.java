@@ -57,6 +57,7 @@ public record ProcessBudget(
      * @param producerStateBytes the state of idempotent producers, with its copies for checkpoints and uploads
      * @param groupStateBytes consumer groups and committed offsets
      * @param indexCacheBytes cached object footers and manifest pages
+     * @param compactionBytes the key tables, removal marks and buffers of compaction
      * @param connectionBytes the state of client connections
      * @param reserveBytes metadata, parsed requests and the garbage collector's free space
      */
@@ -64,6 +65,7 @@ public record ProcessBudget(
             long producerStateBytes,
             long groupStateBytes,
             long indexCacheBytes,
+            long compactionBytes,
             long connectionBytes,
             long reserveBytes) {}
 
@@ -114,9 +116,12 @@ public record ProcessBudget(
         long producerStateBytes = totalBytes / 4;
         long groupStateBytes = totalBytes / 8;
         long indexCacheBytes = totalBytes * 5 / 64;
+        long compactionBytes = totalBytes / 10;
         long connectionBytes = totalBytes * 3 / 16;
-        long reserveBytes = totalBytes - producerStateBytes - groupStateBytes - indexCacheBytes - connectionBytes;
-        return new Heap(producerStateBytes, groupStateBytes, indexCacheBytes, connectionBytes, reserveBytes);
+        long reserveBytes =
+                totalBytes - producerStateBytes - groupStateBytes - indexCacheBytes - compactionBytes - connectionBytes;
+        return new Heap(
+                producerStateBytes, groupStateBytes, indexCacheBytes, compactionBytes, connectionBytes, reserveBytes);
     }
 
     private static Descriptors divideDescriptors(long openFileLimit, long maxConnectionsInHeap) {

@@ -8,6 +8,8 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.StableOffsets;
+import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -91,16 +93,15 @@ final class CompactionDecisions {
 
     private CompactionConfig requireRemovable(
             PartitionId partitionId, RemoteLog log, long endOffset, long expiredEndOffset) {
-        CompactionConfig config =
-                entry.requireTopic(partitionId.topicId()).config().compaction();
+        Topic topic = entry.requireTopic(partitionId.topicId());
+        CompactionConfig config = topic.config().compaction();
         if (config == null) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
                     "cleanup.policy of partition %s does not include compact".formatted(partitionId));
         }
-        long limitOffset = Math.min(
-                log.endOffset(),
-                entry.requireTopic(partitionId.topicId()).computeRemovableEndOffset(partitionId.index()));
+        long limitOffset =
+                Math.min(StableOffsets.findLastStableOffset(log), topic.computeRemovableEndOffset(partitionId.index()));
         if (endOffset > limitOffset) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,

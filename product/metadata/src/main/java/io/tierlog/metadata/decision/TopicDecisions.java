@@ -121,6 +121,11 @@ final class TopicDecisions {
         request.removedSettings().forEach(settings::remove);
         settings.putAll(request.changedSettings());
         TopicConfig config = TopicConfig.parseSettings(settings);
+        if (topic.getPolicy().internal() && (config.compaction() != null || config.compression() != null)) {
+            throw new RequestException(
+                    Errors.INVALID_CONFIG,
+                    "cleanup.policy=compact and compression.type do not apply to the internal topic " + topic.name());
+        }
         if (!request.validateOnly() && !config.equals(topic.config())) {
             entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), config));
             deletions.recordRetentionChange(topic, config);

@@ -22,6 +22,7 @@ public final class BatchValidator {
 
     private final RecordScanner scanner = new RecordScanner();
     private final CRC32C crc = new CRC32C();
+    private int nullKeyCount;
 
     /**
      * Checks that the readable bytes of {@code records} are exactly one valid batch, then sets its timestamp type, maximum
@@ -72,6 +73,15 @@ public final class BatchValidator {
         boolean isCreateTime = logAppendTimeMs == CREATE_TIME;
         setTimestamp(records, index, isCreateTime, isCreateTime ? maxTimestamp : logAppendTimeMs, crc);
         return true;
+    }
+
+    /** Refuses the batch that has just been validated, for a compacted topic, unless each of its records has a key. */
+    public void requireKeys() {
+        if (nullKeyCount > 0) {
+            throw createInvalidRecord(
+                    "A topic with cleanup.policy=compact needs a key in every record, but the batch has nullKeyCount="
+                            + nullKeyCount);
+        }
     }
 
     /** Returns how many bytes this validator has decompressed since its creation. */
@@ -162,8 +172,10 @@ public final class BatchValidator {
 
     private long scanRecords(int recordCount, long baseTimestamp, TimestampRange allowedTimestamps) throws IOException {
         long maxTimestamp = RecordBatches.NO_TIMESTAMP;
+        nullKeyCount = 0;
         for (int expectedDelta = 0; expectedDelta < recordCount; expectedDelta++) {
             scanner.readRecord();
+            nullKeyCount += scanner.getKeyLength() < 0 ? 1 : 0;
             if (scanner.getOffsetDelta() != expectedDelta) {
                 throw createInvalidRecord(
                         "A record has offsetDelta=%d, expected %d".formatted(scanner.getOffsetDelta(), expectedDelta));

@@ -6,6 +6,7 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.OptionalInt;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordScanner {
     private static final int WINDOW_BYTES = 32 * 1024;
+    private static final int COPY_BYTES = 4096;
 
     private final BufferSupplier codecBuffers = BufferSupplier.create();
     private ByteBuf window = Unpooled.EMPTY_BUFFER;
@@ -34,6 +36,10 @@ final class RecordScanner {
     private long decompressedBytes;
     private long timestampDelta;
     private int offsetDelta;
+    private int keyLength;
+    private int recordLength;
+    private long recordPosition;
+    private byte[] copyBuffer = new byte[0];
 
     /** Starts on the stored batch at {@code batchIndex}. The caller then calls {@link #closeBatch}. */
     void openStoredBatch(ByteBuf buffer, int batchIndex) throws IOException {
@@ -55,12 +61,8 @@ final class RecordScanner {
 
     /** Reads the next record, whose deltas the getters then return. */
     void readRecord() throws IOException {
-        int length = readVarint();
-        long startPosition = getPosition();
-        readByte();
-        timestampDelta = readVarlong();
-        offsetDelta = readVarint();
-        skipField("keyLength", -1);
+        readRecordHeader();
+        skipBytes(Math.max(keyLength, 0));
         skipField("valueLength", -1);
         int headerCount = readVarint();
         if (headerCount < 0) {
@@ -70,9 +72,44 @@ final class RecordScanner {
             skipField("headerKeyLength", 0);
             skipField("headerValueLength", -1);
         }
-        if (getPosition() - startPosition != length) {
+        if (getPosition() - recordPosition != recordLength) {
             throw new CorruptDataException("A record has length=%d, but its fields have %d bytes"
-                    .formatted(length, getPosition() - startPosition));
+                    .formatted(recordLength, getPosition() - recordPosition));
+        }
+    }
+
+    /** Reads the next record up to the first byte of its key. */
+    void readRecordHeader() throws IOException {
+        recordLength = readVarint();
+        recordPosition = getPosition();
+        readByte();
+        timestampDelta = readVarlong();
+        offsetDelta = readVarint();
+        keyLength = readFieldLength("keyLength", -1);
+    }
+
+    /** Returns -1 for a null key. */
+    int getKeyLength() {
+        return keyLength;
+    }
+
+    int getRemainingRecordBytes() {
+        return (int) (recordPosition + recordLength - getPosition());
+    }
+
+    void copyBytes(int byteCount, OutputStream output) throws IOException {
+        if (copyBuffer.length == 0) {
+            copyBuffer = new byte[COPY_BYTES];
+        }
+        for (int remainingBytes = byteCount; remainingBytes > 0; ) {
+            if (index == limit) {
+                requireNextWindow();
+            }
+            int length = Math.min(Math.min(remainingBytes, limit - index), copyBuffer.length);
+            source.getBytes(index, copyBuffer, 0, length);
+            output.write(copyBuffer, 0, length);
+            index += length;
+            remainingBytes -= length;
         }
     }
 
@@ -164,11 +201,19 @@ final class RecordScanner {
     }
 
     private void skipField(String name, int minimumLength) throws IOException {
+        skipBytes(Math.max(readFieldLength(name, minimumLength), 0));
+    }
+
+    int readFieldLength(String name, int minimumLength) throws IOException {
         int length = readVarint();
         if (length < minimumLength) {
             throw new CorruptDataException("A record has %s=%d".formatted(name, length));
         }
-        int remainingBytes = Math.max(length, 0);
+        return length;
+    }
+
+    void skipBytes(int byteCount) throws IOException {
+        int remainingBytes = byteCount;
         while (remainingBytes > limit - index) {
             remainingBytes -= limit - index;
             requireNextWindow();

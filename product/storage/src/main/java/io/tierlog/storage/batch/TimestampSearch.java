@@ -5,7 +5,6 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.TimestampMatch;
 import java.io.IOException;
-import java.util.Objects;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +40,18 @@ public final class TimestampSearch {
         long bestTimestamp = Long.MIN_VALUE;
         int endIndex = batches.writerIndex();
         for (int index = batches.readerIndex(); index < endIndex; index += RecordBatches.getSizeBytes(batches, index)) {
-            if (!overlapsRange(batches, index, range)) {
+            if (!overlapsRange(batches, index, range) || RecordBatches.getRecordCount(batches, index) == 0) {
                 continue;
             }
             long timestamp = RecordBatches.getMaxTimestamp(batches, index);
             if (RecordBatches.getBaseOffset(batches, index) < range.startOffset()
                     || RecordBatches.getEndOffset(batches, index) > range.endOffset()) {
-                timestamp = Objects.requireNonNull(searchBatch(batches, index, timestamp, range))
-                        .timestamp();
+                TimestampMatch match = searchBatch(batches, index, timestamp, range);
+                if (match == null) {
+                    // Compaction has removed the batch's records inside the range.
+                    continue;
+                }
+                timestamp = match.timestamp();
             }
             if (bestIndex < 0 || timestamp > bestTimestamp) {
                 bestIndex = index;
@@ -85,22 +88,24 @@ public final class TimestampSearch {
             throws IOException {
         long baseOffset = RecordBatches.getBaseOffset(batches, index);
         int epoch = RecordBatches.getLeaderEpoch(batches, index);
-        if (RecordBatches.hasLogAppendTime(batches, index)) {
+        int recordCount = RecordBatches.getRecordCount(batches, index);
+        boolean hasLogAppendTime = RecordBatches.hasLogAppendTime(batches, index);
+        if (hasLogAppendTime && recordCount > RecordBatches.getLastOffsetDelta(batches, index)) {
             return new TimestampMatch(
                     Math.max(baseOffset, range.startOffset()), RecordBatches.getMaxTimestamp(batches, index), epoch);
         }
         long baseTimestamp = RecordBatches.getBaseTimestamp(batches, index);
-        long endOffset = Math.min(RecordBatches.getEndOffset(batches, index), range.endOffset());
         TimestampMatch best = null;
         RecordScanner scanner = new RecordScanner();
         try {
             scanner.openStoredBatch(batches, index);
-            for (long offset = baseOffset;
-                    offset < endOffset && (best == null || best.timestamp() < timestamp);
-                    offset++) {
+            for (int count = 0; count < recordCount && (best == null || best.timestamp() < timestamp); count++) {
                 scanner.readRecord();
-                long recordTimestamp = baseTimestamp + scanner.getTimestampDelta();
-                if (offset >= range.startOffset() && (best == null || recordTimestamp > best.timestamp())) {
+                long offset = baseOffset + scanner.getOffsetDelta();
+                long recordTimestamp = hasLogAppendTime
+                        ? RecordBatches.getMaxTimestamp(batches, index)
+                        : baseTimestamp + scanner.getTimestampDelta();
+                if (range.containsOffset(offset) && (best == null || recordTimestamp > best.timestamp())) {
                     best = new TimestampMatch(offset, recordTimestamp, epoch);
                 }
             }

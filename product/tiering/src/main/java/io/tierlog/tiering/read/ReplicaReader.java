@@ -165,6 +165,7 @@ public final class ReplicaReader {
         List<EpochStart> epochs = remoteLog.epochs();
         int nextIndex = SortedLists.findFirstAbove(epochs, EpochStart::startOffset, read.offset());
         if (nextIndex == 0
+                || isCompacted(remoteLog, read.offset())
                 || !isInChain(remoteLog, read.offset())
                 || read.isAbandoned().getAsBoolean()) {
             return CompletableFuture.failedFuture(
@@ -181,9 +182,15 @@ public final class ReplicaReader {
 
     /** A damaged file is still tried while it is the only copy, because most of its batches may be intact. */
     private @Nullable LocalSegment findLocalSegment(long offset, boolean remoteOnly) {
-        LocalSegment segment =
-                remoteOnly || replica.isClosed() ? null : replica.getLog().findSegment(offset);
+        LocalSegment segment = remoteOnly || replica.isClosed() || isCompacted(replica.getRemoteLog(), offset)
+                ? null
+                : replica.getLog().findSegment(offset);
         return segment == null || (segment.isDamaged() && isInChain(replica.getRemoteLog(), offset)) ? null : segment;
+    }
+
+    /** A local copy of a compacted offset may hold a value whose tombstone is no longer in the chain. */
+    private static boolean isCompacted(RemoteLog remoteLog, long offset) {
+        return offset < remoteLog.getCompaction().compactedEndOffset();
     }
 
     private static boolean isInChain(RemoteLog remoteLog, long offset) {

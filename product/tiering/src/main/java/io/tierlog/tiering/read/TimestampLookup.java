@@ -101,7 +101,7 @@ final class TimestampLookup {
                 startOffset = segment.getEndOffset();
             }
         }
-        return startOffset;
+        return Math.max(startOffset, remoteLog.getCompaction().compactedEndOffset());
     }
 
     private CompletableFuture<Optional<TimestampMatch>> continueSearch(

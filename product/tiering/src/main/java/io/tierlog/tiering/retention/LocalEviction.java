@@ -133,14 +133,16 @@ public final class LocalEviction {
         return backlogBytes;
     }
 
-    /** The entries of expired segments are gone, so the high watermark must prove that the segments have not diverged. */
+    /** The entries of expired and compacted segments are gone, so the high watermark must prove that the segments have not diverged. */
     private void evictExpiredSegments() {
         RemoteLog remoteLog = replica.getRemoteLog();
         Partition partition = replica.getImage().getPartition(replica.getPartitionId());
         long obsoleteEndOffset = partition == null
                 ? remoteLog.logStartOffset()
                 : Math.min(remoteLog.getObsoleteEndOffset(), partition.findObsoleteEndOffset(log.getLastEpoch()));
-        long limitOffset = Math.min(Math.min(obsoleteEndOffset, remoteLog.endOffset()), log.getHighWatermark());
+        long unreadEndOffset =
+                Math.max(obsoleteEndOffset, remoteLog.getCompaction().compactedEndOffset());
+        long limitOffset = Math.min(Math.min(unreadEndOffset, remoteLog.endOffset()), log.getHighWatermark());
         while (!log.getSegments().isEmpty()) {
             LocalSegment segment = log.getSegments().getFirst();
             boolean complete = segment.isClosed() || segment.getEndOffset() == remoteLog.endOffset();
@@ -190,7 +192,9 @@ public final class LocalEviction {
             PageReference page = chain.findPage(lastOffset);
             List<RemoteSegment> entries = page == null ? chain.remoteLog().segments() : loadedPage.findEntries(page);
             RemoteSegment entry = entries == null ? null : RemoteChain.findEntry(entries, lastOffset);
-            if (entry == null || !(RemoteChain.isSameSegment(segment, entry) || acceptMismatch(segment, entry))) {
+            if (entry == null
+                    || entry.isCompacted()
+                    || !(RemoteChain.isSameSegment(segment, entry) || acceptMismatch(segment, entry))) {
                 return;
             }
             matches.add(new Match(segment.getEndOffset(), segment.getSizeBytes(), segment.getChecksum(), entry));

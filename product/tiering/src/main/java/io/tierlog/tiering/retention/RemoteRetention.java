@@ -36,7 +36,7 @@ public final class RemoteRetention {
     }
 
     /** Returns when data committed at {@code commitTimeMs} expires; {@link Long#MAX_VALUE} for never. */
-    static long computeExpiryTimeMs(long commitTimeMs, long retentionMs) {
+    public static long computeExpiryTimeMs(long commitTimeMs, long retentionMs) {
         return retentionMs < 0 || retentionMs > Long.MAX_VALUE - commitTimeMs
                 ? Long.MAX_VALUE
                 : commitTimeMs + retentionMs;

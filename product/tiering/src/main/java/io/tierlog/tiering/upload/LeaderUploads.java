@@ -25,6 +25,7 @@ public final class LeaderUploads {
     private final SegmentUploader segmentUploader;
     private final UploadSkipper skipper;
     private final PageSealer pageSealer;
+    private final CompactedUploads compactedUploads;
     private final Set<UUID> abortingObjectIds = new HashSet<>();
     private boolean attachingSegments;
 
@@ -41,6 +42,11 @@ public final class LeaderUploads {
         this.segmentUploader = new SegmentUploader(resources, client, replica, leaderEpoch);
         this.skipper = new UploadSkipper(client, replica, leaderEpoch, segmentUploader::isFinal);
         this.pageSealer = new PageSealer(resources, client, retryPolicy, coldReads, replica, leaderEpoch);
+        this.compactedUploads = new CompactedUploads(resources, client, coldReads, replica, leaderEpoch);
+    }
+
+    public CompactedUploads getCompactedUploads() {
+        return compactedUploads;
     }
 
     /** Starts whatever the current log and metadata allow. Obsolete segments are not uploaded if {@code uploadsDelayed}. */
@@ -53,6 +59,7 @@ public final class LeaderUploads {
             if (upload.uploaderEpoch() == leaderEpoch
                     && !segmentUploader.ownsObject(upload)
                     && !pageSealer.ownsObject(upload)
+                    && !compactedUploads.ownsObject(upload)
                     && abortingObjectIds.add(upload.objectId())) {
                 sendRequest(
                         new ControllerRequest.AbortUpload(replica.getPartitionId(), upload.objectId()),
@@ -65,6 +72,7 @@ public final class LeaderUploads {
     public void stopUploads() {
         segmentUploader.stopUploads();
         pageSealer.stopUploads();
+        compactedUploads.stopUploads();
     }
 
     /** A restore ends the chain at a missing or unreadable object, whose segment this log may have evicted. */

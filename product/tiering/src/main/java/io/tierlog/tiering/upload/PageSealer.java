@@ -14,7 +14,6 @@ import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,15 +88,23 @@ final class PageSealer {
                 : sealedEntries.getFirst().startOffset();
         ObjectUpload upload = client.createUpload(replica, OpenUpload.Kind.MANIFEST_PAGE, leaderEpoch, startOffset);
         currentUpload = upload;
+        long replacementCount = replica.getRemoteLog().getCompaction().replacementCount();
         EventLoop loop = replica.getEventLoop();
         CompletableFuture<List<RemoteSegment>> replacedEntries = replacedPage == null
                 ? CompletableFuture.completedFuture(List.of())
                 : Futures.completeOn(loop, coldReads.loadPage(replica.getChain(), replacedPage));
         loop.handleCompletion(
-                replacedEntries.thenCompose(entries -> writePage(
-                        upload,
-                        Stream.concat(entries.stream(), sealedEntries.stream()).toList(),
-                        replacedPage == null ? null : replacedPage.pageId())),
+                replacedEntries
+                        .thenCompose(entries -> writePage(
+                                replica,
+                                upload,
+                                Stream.concat(entries.stream(), sealedEntries.stream())
+                                        .toList()))
+                        .thenCompose(page -> upload.sendRequest(new ControllerRequest.CommitPage(
+                                replica.getPartitionId(),
+                                page,
+                                replacedPage == null ? null : replacedPage.pageId(),
+                                replacementCount))),
                 _ -> {
                     resources.pageCount.increment();
                     currentUpload = null;
@@ -117,18 +124,18 @@ final class PageSealer {
                 });
     }
 
-    private CompletableFuture<ControllerRequest.Done> writePage(
-            ObjectUpload upload, List<RemoteSegment> entries, @Nullable UUID replacedPageId) {
+    /** Begins and writes a page, and returns the reference that commits it. */
+    static CompletableFuture<PageReference> writePage(
+            TieringInputs replica, ObjectUpload upload, List<RemoteSegment> entries) {
         ManifestPages.EncodedPage page = ManifestPages.encodePage(
                 replica.getPartitionId(),
                 upload.getDescriptor().objectId(),
-                leaderEpoch,
+                upload.getDescriptor().uploaderEpoch(),
                 entries,
                 replica.getRemoteLog().logStartOffset());
-        ControllerRequest.CommitPage commit =
-                new ControllerRequest.CommitPage(replica.getPartitionId(), page.reference(), replacedPageId);
+
         return upload.beginUpload()
                 .thenCompose(_ -> upload.putObject(ByteBuffer.wrap(page.content())))
-                .thenCompose(_ -> upload.sendRequest(commit));
+                .thenApply(_ -> page.reference());
     }
 }

@@ -189,7 +189,7 @@ final class BucketStep {
         boolean isQueuedForDeletion(ObjectKeys.ParsedKey parsed) {
             OpenUpload object = parsed.upload();
             return queuedObjects.contains(object)
-                    || (object.kind() == OpenUpload.Kind.SEGMENT
+                    || (object.kind() != OpenUpload.Kind.MANIFEST_PAGE
                             && queuedEntries.getOrDefault(parsed.partitionId(), List.of()).stream()
                                     .anyMatch(entries -> entries.page().startOffset() <= object.startOffset()
                                             && object.startOffset()

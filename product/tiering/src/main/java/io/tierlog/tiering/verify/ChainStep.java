@@ -5,6 +5,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Futures;
+import io.tierlog.metadata.CompactionState;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.Partition;
@@ -114,13 +115,25 @@ final class ChainStep {
         List<CompletableFuture<Optional<Damage>>> checks =
                 selectedEntries.stream().map(this::checkSegment).toList();
         return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> removeExpiredDamage(checks.stream()
-                        .flatMap(check -> check.resultNow().stream())
-                        .toList()))
-                .thenApply(damage -> createReport(
-                        nextOffset,
-                        selectedEntries,
-                        Stream.concat(chainDamage.stream(), damage.stream()).toList()));
+                .thenCompose(_ -> {
+                    List<Damage> damage = checks.stream()
+                            .flatMap(check -> check.resultNow().stream())
+                            .toList();
+                    return damage.isEmpty()
+                            ? CompletableFuture.completedFuture(createReport(nextOffset, selectedEntries, chainDamage))
+                            : confirmImage
+                                    .get()
+                                    .thenApply(image -> mayBeReplaced(image, damage.getFirst())
+                                            // The next step starts again, with the current entries.
+                                            ? createReport(startOffset, List.of(), List.of())
+                                            : createReport(
+                                                    nextOffset,
+                                                    selectedEntries,
+                                                    Stream.concat(
+                                                                    chainDamage.stream(),
+                                                                    removeExpiredDamage(image, damage).stream())
+                                                            .toList()));
+                });
     }
 
     private List<RemoteSegment> selectEntries(List<RemoteSegment> entries) {
@@ -198,17 +211,19 @@ final class ChainStep {
         });
     }
 
-    private CompletableFuture<List<Damage>> removeExpiredDamage(List<Damage> damage) {
-        if (damage.isEmpty()) {
-            return CompletableFuture.completedFuture(damage);
-        }
-        return confirmImage.get().thenApply(image -> {
-            Partition partition = image.getPartition(chain.partitionId());
-            return damage.stream()
-                    .filter(item -> partition != null
-                            && item.endOffset() > partition.remoteLog().logStartOffset())
-                    .toList();
-        });
+    private boolean mayBeReplaced(MetadataImage image, Damage damage) {
+        CompactionState current = findRemoteLog(image, chain.partitionId()).getCompaction();
+        return damage.startOffset() < current.compactedEndOffset()
+                && current.replacementCount()
+                        != chain.remoteLog().getCompaction().replacementCount();
+    }
+
+    private List<Damage> removeExpiredDamage(MetadataImage image, List<Damage> damage) {
+        Partition partition = image.getPartition(chain.partitionId());
+        return damage.stream()
+                .filter(item -> partition != null
+                        && item.endOffset() > partition.remoteLog().logStartOffset())
+                .toList();
     }
 
     private static Damage createDamage(OffsetRange offsets, String key, Throwable error) {

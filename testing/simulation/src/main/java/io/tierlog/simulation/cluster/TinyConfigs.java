@@ -10,6 +10,7 @@ import io.tierlog.storage.SpareFileConfig;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.WalConfig;
 import io.tierlog.tiering.TieringConfig;
+import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
@@ -67,7 +68,8 @@ public final class TinyConfigs {
                         /* chunkCacheBytes= */ 32 << 10,
                         /* indexCacheBytes= */ 8 << 10,
                         /* maxReadAheadBytes= */ 8 << 10),
-                scrub);
+                scrub,
+                new CompactorConfig(/* memoryBytes= */ 2 << 10, /* passInterval= */ Duration.ofMillis(500)));
     }
 
     /** Returns settings with which a short simulation has fragmented entries and checkpoints of several entries. */

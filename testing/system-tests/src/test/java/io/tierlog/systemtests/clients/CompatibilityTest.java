@@ -92,8 +92,6 @@ class CompatibilityTest {
 
     @ParameterizedTest
     @CsvSource({
-        "cleanup.policy, compact, compaction is not supported",
-        "compression.type, lz4, do not recompress",
         "remote.storage.enable, false, every topic is tiered",
         "remote.log.copy.disable, true, every topic is tiered",
         "unclean.leader.election.enable, true, loses acknowledged records",

@@ -69,7 +69,7 @@ class KafkaToolsTest {
                 .isEmpty();
         runTool(TOPICS, "--delete --topic scans");
         assertThat(runTool(TOPICS, "--list").lines()).doesNotContain("scans");
-        assertRefused(TOPICS, "--create --topic state --config cleanup.policy=compact", "compaction is not supported");
+        assertRefused(TOPICS, "--create --topic state --config remote.storage.enable=false", "every topic is tiered");
     }
 
     @Test

@@ -230,9 +230,9 @@ class AdminProtocolTest {
         assertCreationFailure(
                 new NewTopic("new", 1, (short) 3).configs(Map.of("colour", "red")), Errors.INVALID_CONFIG, "colour");
         assertCreationFailure(
-                new NewTopic("new", 1, (short) 3).configs(Map.of("cleanup.policy", "compact")),
+                new NewTopic("new", 1, (short) 3).configs(Map.of("cleanup.policy", "archive")),
                 Errors.INVALID_CONFIG,
-                "compaction");
+                "archive");
         assertCreationFailure(
                 new NewTopic(Topic.OFFSETS_TOPIC_NAME, 1, (short) 3), Errors.INVALID_TOPIC_EXCEPTION, "internal");
         assertFailure(admin.deleteTopics(List.of("missing")).all(), Errors.UNKNOWN_TOPIC_OR_PARTITION, "missing");
@@ -301,9 +301,9 @@ class AdminProtocolTest {
                 Errors.INVALID_CONFIG,
                 "not a list");
         assertFailure(
-                alterSetting(resource, AlterConfigOp.OpType.APPEND, "cleanup.policy", "compact"),
+                alterSetting(resource, AlterConfigOp.OpType.APPEND, "cleanup.policy", "archive"),
                 Errors.INVALID_CONFIG,
-                "compaction");
+                "archive");
 
         var replacement = new AlterConfigsRequestData.AlterConfigsResource()
                 .setResourceType(resource.type().id())

@@ -1,0 +1,70 @@
+package io.tierlog.tiering.compaction;
+
+import io.tierlog.metadata.CompactionConfig;
+import io.tierlog.metadata.CompactionState;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.TopicConfig;
+import io.tierlog.tiering.retention.RemoteRetention;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What the next pass of a partition covers, and when it is due.
+ *
+ * @param entries the first entries of the chain, which may be rewritten now
+ * @param expiredEndOffset tombstones below it are removed
+ * @param dueTimeMs the cluster time from which a pass is, or may be, due; {@link Long#MAX_VALUE} if that needs a change
+ */
+record CompactionPlan(CompactionState state, List<RemoteSegment> entries, long expiredEndOffset, long dueTimeMs) {
+
+    /** Plans a pass over the {@code chainEntries} that end at or below {@code limitOffset}. */
+    static CompactionPlan createPlan(
+            TopicConfig topic, CompactionState state, List<RemoteSegment> chainEntries, long limitOffset, long nowMs) {
+        CompactionConfig config = Objects.requireNonNull(topic.compaction());
+        List<RemoteSegment> removable = chainEntries.stream()
+                .takeWhile(entry -> entry.endOffset() <= limitOffset)
+                .toList();
+        List<RemoteSegment> entries = removable.stream()
+                .takeWhile(entry -> nowMs - entry.commitTimeMs() >= config.minLagMs())
+                .toList();
+        long dueTimeMs = entries.size() == removable.size()
+                ? Long.MAX_VALUE
+                : addDuration(removable.get(entries.size()).commitTimeMs(), config.minLagMs());
+        if (entries.size() < chainEntries.size()
+                && chainEntries.get(entries.size()).startOffset() < state.cleanEndOffset()) {
+            // A tombstone is clean only after a pass over all records before it.
+            return new CompactionPlan(state, List.of(), 0, dueTimeMs);
+        }
+        if (!state.tombstoneRanges().isEmpty()) {
+            dueTimeMs = Math.min(
+                    dueTimeMs,
+                    addDuration(state.tombstoneRanges().getFirst().cleanTimeMs(), config.deleteRetentionMs()));
+        }
+        List<RemoteSegment> dirty = entries.stream()
+                .filter(entry -> entry.endOffset() > state.cleanEndOffset())
+                .toList();
+        if (!dirty.isEmpty()) {
+            long firstTimeMs = dirty.getFirst().commitTimeMs();
+            // A compacted object among the dirty entries is the work of a pass that was interrupted, or ended at its
+            // memory limit.
+            if (dirty.stream().anyMatch(RemoteSegment::isCompacted)
+                    || sumBytes(dirty) >= config.minDirtyRatio() * sumBytes(entries)) {
+                dueTimeMs = Math.min(dueTimeMs, firstTimeMs);
+            } else if (config.maxLagMs() != Long.MAX_VALUE) {
+                // A record may have spent segment.ms of its lag in the open segment.
+                dueTimeMs = Math.min(
+                        dueTimeMs, addDuration(firstTimeMs, Math.max(0, config.maxLagMs() - topic.segmentMs())));
+            }
+        }
+        return new CompactionPlan(
+                state, entries, state.findExpiredEndOffset(nowMs, config.deleteRetentionMs()), dueTimeMs);
+    }
+
+    private static long sumBytes(List<RemoteSegment> entries) {
+        return entries.stream().mapToLong(RemoteSegment::sizeBytes).sum();
+    }
+
+    private static long addDuration(long timeMs, long durationMs) {
+        return RemoteRetention.computeExpiryTimeMs(timeMs, durationMs);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.compaction;
+
+import org.jspecify.annotations.NullMarked;

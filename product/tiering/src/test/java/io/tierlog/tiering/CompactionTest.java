@@ -1,0 +1,331 @@
+package io.tierlog.tiering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.transaction.TransactionMarkers;
+import io.tierlog.metadata.CompactionState;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.verify.ChainReport;
+import io.tierlog.tiering.verify.HistoryVerifier;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kafka's own decoder reads the results. */
+class CompactionTest {
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(20);
+
+    private record Entry(long offset, int epoch, long timestamp, String key, String value, List<Header> headers) {}
+
+    private TieringFixture fixture;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void keepsExactlyTheLatestRecordsThroughFaults(long seed) {
+        fixture = new TieringFixture(
+                seed, 1, "cleanup.policy=compact", "min.cleanable.dirty.ratio=0", "delete.retention.ms=5000");
+        RandomGenerator random = fixture.random;
+        TestController.Fault[] faults = TestController.Fault.values();
+        fixture.controller.faultInjector =
+                _ -> random.nextInt(20) == 0 ? faults[random.nextInt(faults.length)] : TestController.Fault.NONE;
+        // From fewer keys than one table holds to several times as many.
+        int keyCount = 3 << seed;
+        for (int segment = 0; segment < 60; segment++) {
+            for (int batch = random.nextInt(1, 6); batch > 0; batch--) {
+                SimpleRecord[] records = Stream.generate(() -> new SimpleRecord(
+                                random.nextInt(1_000_000),
+                                encodeText(random.nextInt(100) == 0 ? null : "key-" + random.nextInt(keyCount)),
+                                encodeText(
+                                        random.nextInt(5) == 0
+                                                ? null
+                                                : Long.toString(random.nextLong())
+                                                        .repeat(random.nextInt(4))),
+                                new Header[] {new RecordHeader("source", encodeText("depot-" + random.nextInt()))}))
+                        .limit(random.nextInt(1, 9))
+                        .toArray(SimpleRecord[]::new);
+                appendRecords(MemoryRecords.withRecords(
+                        Compression.of(CompressionType.forId(random.nextInt(5))).build(), records));
+            }
+            closeSegment();
+            fixture.simulation.runFor(Duration.ofMillis(random.nextInt(4) == 0 ? random.nextInt(3000) : 0));
+            if (random.nextInt(12) == 0) {
+                fixture.changeEpoch(random.nextBoolean());
+            }
+        }
+        fixture.controller.faultInjector = _ -> TestController.Fault.NONE;
+        fixture.waitUntilUploaded();
+        fixture.simulation.runUntil(
+                () -> getState().cleanEndOffset() == fixture.getRemoteLog(0).endOffset()
+                        && getState().tombstoneRanges().isEmpty(),
+                Duration.ofMinutes(10));
+        fixture.simulation.runFor(SETTLE_TIME);
+
+        Map<Object, Entry> latestByKey = new HashMap<>();
+        fixture.expectedBatches
+                .getFirst()
+                .values()
+                .forEach(batch -> decodeEntries(batch)
+                        .forEach(entry -> latestByKey.put(entry.key() == null ? entry.offset() : entry.key(), entry)));
+        List<Entry> expected = latestByKey.values().stream()
+                .filter(entry -> entry.value() != null || entry.key() == null)
+                .sorted(Comparator.comparingLong(Entry::offset))
+                .toList();
+        assertThat(readEntries()).isEqualTo(expected);
+        checkTimestampLookups(expected);
+        assertThat(fixture.getRemoteLog(0).openUploads()).isEmpty();
+        assertThat(fixture.leader.logs.getFirst().getStartOffset())
+                .isEqualTo(getState().compactedEndOffset());
+        checkVerification();
+    }
+
+    @Test
+    void keepsATombstoneForDeleteRetentionAfterItsFirstPass() {
+        createFixture("delete.retention.ms=60000");
+        writeSegment("a=1", "b=1", "a");
+        assertRecordsAfter(Duration.ofSeconds(59), "b=1", "a");
+        assertRecordsAfter(Duration.ofSeconds(5), "b=1");
+        writeSegment("b");
+        assertRecordsAfter(Duration.ofSeconds(65));
+        assertThat(fixture.listEntries(0)).hasSize(1);
+        assertThat(fixture.simulation.await(fixture.leader.tieredLogs.getFirst().findMaxTimestamp(4, false)))
+                .isEmpty();
+    }
+
+    @Test
+    void neitherRemovesNorUsesRecordsWithinTheMinimumLag() {
+        createFixture("min.compaction.lag.ms=60000");
+        writeSegment("a=1", "a=2");
+        assertRecordsAfter(Duration.ofSeconds(59), "a=1", "a=2");
+        writeSegment("a=3");
+        assertRecordsAfter(SETTLE_TIME, "a=2", "a=3");
+        assertRecordsAfter(Duration.ofSeconds(45), "a=3");
+    }
+
+    @Test
+    void waitsForTheDirtyRatioUntilTheMaximumLag() {
+        createFixture("min.cleanable.dirty.ratio=0.9", "max.compaction.lag.ms=100000", "segment.ms=10000");
+        writeSegment("a=1", "b=1");
+        assertRecordsAfter(SETTLE_TIME, "a=1", "b=1");
+        assertThat(getState().replacementCount())
+                .as("rewrites of a segment without a duplicate")
+                .isZero();
+        writeSegment("a=2");
+        assertRecordsAfter(Duration.ofSeconds(85), "a=1", "b=1", "a=2");
+        assertRecordsAfter(Duration.ofSeconds(10), "b=1", "a=2");
+    }
+
+    @Test
+    void expiresARecordOnTimeAlthoughItsObjectIsRewritten() {
+        createFixture("cleanup.policy=compact,delete", "retention.ms=80000");
+        writeSegment("old=1", "hot=0");
+        for (int second = 5; second <= 95; second += 5) {
+            writeSegment("hot=" + second);
+            fixture.simulation.runFor(Duration.ofSeconds(5));
+            if (second == 70) {
+                assertRecordsAfter(Duration.ZERO, "old=1", "hot=70");
+            }
+        }
+        assertRecordsAfter(Duration.ZERO, "hot=95");
+    }
+
+    @Test
+    void removesNothingAfterThePolicyHasChangedAtTheController() {
+        createFixture("min.compaction.lag.ms=10000");
+        writeSegment("a=1", "a=2");
+        fixture.controller.faultInjector = request -> {
+            if (request instanceof ControllerRequest.ReplaceSegments) {
+                fixture.alterSettings("cleanup.policy=delete");
+            }
+            return TestController.Fault.NONE;
+        };
+        assertRecordsAfter(SETTLE_TIME, "a=1", "a=2");
+        assertThat(fixture.controller.image.deletionQueue().abortedObjectIds()).hasSize(1);
+    }
+
+    @Test
+    void keepsTheSourcesIfTheStoreLosesTheCompactedObject() {
+        createFixture();
+        fixture.simulation.addEventHook(() -> fixture.getRemoteLog(0).openUploads().stream()
+                .filter(upload -> upload.kind() == OpenUpload.Kind.COMPACTED_SEGMENT)
+                .forEach(upload -> fixture.store
+                        .getBucket()
+                        .removeObject(ObjectKeys.formatKey(
+                                fixture.controller.image.clusterId(), fixture.getPartitionId(0), upload))));
+        writeSegment("a=1", "a=2");
+        assertRecordsAfter(SETTLE_TIME, "a=1", "a=2");
+        assertThat(fixture.leader.getMetric("compaction_failures_total")).isPositive();
+    }
+
+    @Test
+    void stopsAtAnOpenTransactionAndIgnoresAbortedRecords() {
+        createFixture();
+        writeSegment("a=1", "b=1", "c=1", "c=2");
+        appendTransaction(1, 0, "a=aborted");
+        appendTransaction(2, 0, "b=committed");
+        writeSegment("c=3");
+        writeSegment("c=4");
+        assertRecordsAfter(SETTLE_TIME, "a=1", "b=1", "c=2", "a=aborted", "b=committed", "c=3", "c=4");
+        appendMarker(1, ControlRecordType.ABORT);
+        appendMarker(2, ControlRecordType.COMMIT);
+        appendTransaction(1, 1, "d=committed");
+        appendMarker(1, ControlRecordType.COMMIT);
+        closeSegment();
+        assertRecordsAfter(SETTLE_TIME, "a=1", "b=committed", "c=4", "d=committed");
+    }
+
+    private void createFixture(String... settings) {
+        fixture = new TieringFixture(1, 1, "cleanup.policy=compact", "min.cleanable.dirty.ratio=0");
+        fixture.alterSettings(settings);
+    }
+
+    private CompactionState getState() {
+        return fixture.getRemoteLog(0).getCompaction();
+    }
+
+    /** Each record is {@code key=value}, or {@code key} for a tombstone. */
+    private void writeSegment(String... records) {
+        appendRecords(MemoryRecords.withRecords(
+                Compression.NONE,
+                Stream.of(records).map(CompactionTest::parseRecord).toArray(SimpleRecord[]::new)));
+        closeSegment();
+    }
+
+    private void appendTransaction(long producerId, int sequence, String record) {
+        appendRecords(MemoryRecords.withTransactionalRecords(
+                Compression.NONE, producerId, (short) 0, sequence, parseRecord(record)));
+    }
+
+    private void appendMarker(long producerId, ControlRecordType type) {
+        fixture.appendBatch(
+                0, TransactionMarkers.createMarker(producerId, (short) 0, type == ControlRecordType.COMMIT, 0, 1000));
+    }
+
+    private void appendRecords(MemoryRecords records) {
+        fixture.appendBatch(0, Unpooled.copiedBuffer(records.buffer()));
+    }
+
+    private void closeSegment() {
+        fixture.leader.closeSegment(0);
+        fixture.leader.commitLog(0);
+    }
+
+    private void assertRecordsAfter(Duration delay, String... expected) {
+        fixture.simulation.runFor(delay);
+        assertThat(readEntries())
+                .map(entry -> entry.value() == null ? entry.key() : entry.key() + "=" + entry.value())
+                .containsExactly(expected);
+    }
+
+    private List<Entry> readEntries() {
+        List<Entry> entries = new ArrayList<>();
+        for (long offset = fixture.getRemoteLog(0).logStartOffset();
+                offset < fixture.leader.logs.getFirst().getHighWatermark(); ) {
+            ByteBuf batches = fixture.simulation.await(fixture.startRead(0, offset, 4096, "reader"));
+            for (ByteBuf batch : TestBatches.splitBatches(batches)) {
+                assertThat(RecordBatches.getBaseOffset(batch, 0)).isEqualTo(offset);
+                offset = RecordBatches.getEndOffset(batch, 0);
+                assertThat(RecordBatches.getLeaderEpoch(batch, 0))
+                        .as("the epoch of the batch's last offset")
+                        .isEqualTo(RecordBatches.getLeaderEpoch(
+                                fixture.expectedBatches
+                                        .getFirst()
+                                        .floorEntry(offset - 1)
+                                        .getValue(),
+                                0));
+                entries.addAll(decodeEntries(batch));
+            }
+            batches.release();
+        }
+        return entries;
+    }
+
+    private void checkTimestampLookups(List<Entry> expected) {
+        PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
+        long endOffset = fixture.getRemoteLog(0).endOffset();
+        for (long timestamp : List.of(0L, 500_000L, 950_000L, 995_000L)) {
+            assertThat(fixture.simulation
+                            .await(tiering.findTimestamp(timestamp, endOffset, false))
+                            .map(TimestampMatch::offset))
+                    .isEqualTo(expected.stream()
+                            .filter(entry -> entry.timestamp() >= timestamp)
+                            .findFirst()
+                            .map(Entry::offset));
+        }
+        assertThat(fixture.simulation
+                        .await(tiering.findMaxTimestamp(endOffset, false))
+                        .map(TimestampMatch::timestamp))
+                .isEqualTo(expected.stream().map(Entry::timestamp).max(Long::compare));
+    }
+
+    private void checkVerification() {
+        HistoryVerifier verifier = fixture.leader.tiering.getVerifier();
+        Supplier<CompletableFuture<MetadataImage>> image =
+                () -> CompletableFuture.completedFuture(fixture.controller.image);
+        for (long offset = 0; offset < fixture.getRemoteLog(0).endOffset(); ) {
+            ChainReport report = fixture.simulation.await(
+                    verifier.verifyChain(fixture.getPartitionId(0), offset, Long.MAX_VALUE, image));
+            assertThat(report.damage()).isEmpty();
+            offset = report.nextOffset();
+        }
+        assertThat(fixture.simulation
+                        .await(verifier.inspectBucket(fixture.controller.image.clusterId(), null, image))
+                        .unknownKeys())
+                .isEmpty();
+    }
+
+    private static List<Entry> decodeEntries(ByteBuf batch) {
+        List<Entry> entries = new ArrayList<>();
+        for (Record record : MemoryRecords.readableRecords(ByteBuffer.wrap(ByteBufUtil.getBytes(batch)))
+                .records()) {
+            entries.add(new Entry(
+                    record.offset(),
+                    RecordBatches.getLeaderEpoch(batch, 0),
+                    record.timestamp(),
+                    decodeText(record.key()),
+                    decodeText(record.value()),
+                    List.of(record.headers())));
+        }
+        return entries;
+    }
+
+    private static SimpleRecord parseRecord(String text) {
+        String[] fields = text.split("=", -1);
+        return new SimpleRecord(1000, encodeText(fields[0]), fields.length == 1 ? null : encodeText(fields[1]));
+    }
+
+    private static byte[] encodeText(String text) {
+        return text == null ? null : text.getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static String decodeText(ByteBuffer bytes) {
+        return bytes == null ? null : StandardCharsets.UTF_8.decode(bytes).toString();
+    }
+}
