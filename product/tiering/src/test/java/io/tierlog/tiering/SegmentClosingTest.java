@@ -6,6 +6,8 @@ import io.tierlog.tiering.scrub.ScrubConfig;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentClosingTest {
     @Test
@@ -26,6 +28,38 @@ class SegmentClosingTest {
         fixture.simulation.runUntil(() -> fixture.leader.shard.getDiskPressure() < 0.25, Duration.ofSeconds(20));
         fixture.simulation.runFor(Duration.ofSeconds(20));
         assertThat(fixture.leader.shard.getDiskPressure()).isGreaterThan(0.1f);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"retention.ms=200000", "segment.ms=200000"})
+    void staggersSegmentsOfEqualAge(String setting) {
+        TieringFixture fixture = new TieringFixture(1, 40, setting);
+        fixture.store.setOutage(true);
+        appendToAllPartitions(fixture, 100);
+        fixture.simulation.runFor(Duration.ofSeconds(95));
+        assertThat(countPartitionsWithClosedSegment(fixture)).isZero();
+        fixture.simulation.runFor(Duration.ofSeconds(55));
+        assertThat(countPartitionsWithClosedSegment(fixture)).isBetween(10L, 30L);
+        fixture.simulation.runFor(Duration.ofSeconds(51));
+        assertThat(countPartitionsWithClosedSegment(fixture)).isEqualTo(40);
+    }
+
+    @Test
+    void staggersTheFirstSegmentsOfEqualSize() {
+        TieringFixture fixture = new TieringFixture(1, 40, "segment.bytes=" + (16 << 20));
+        appendToAllPartitions(fixture, 100);
+        appendToAllPartitions(fixture, 7 << 20);
+        assertThat(countPartitionsWithClosedSegment(fixture)).isZero();
+        appendToAllPartitions(fixture, 12 << 20);
+        assertThat(countPartitionsWithClosedSegment(fixture)).isBetween(10L, 30L);
+    }
+
+    /** Appends a small batch, for which the closer is told {@code declaredBytes}. */
+    private static void appendToAllPartitions(TieringFixture fixture, int declaredBytes) {
+        fixture.leader.runOnShard(() -> fixture.leader.tieredLogs.forEach(log -> log.prepareAppend(declaredBytes)));
+        for (int partition = 0; partition < fixture.leader.logs.size(); partition++) {
+            fixture.appendRecord(partition, 100);
+        }
     }
 
     private static long countPartitionsWithClosedSegment(TieringFixture fixture) {

@@ -40,18 +40,18 @@ final class ArrivalSchedule {
         if (Double.isInfinite(phase.rate())) {
             nextNanos = nowNanos;
         }
-        return nextNanos < phase.endNanos() ? nextNanos : NO_ARRIVAL;
+        return nextNanos < phase.endNanos() ? alignToTick(nextNanos) : NO_ARRIVAL;
     }
 
     /** Consumes the next arrival, and returns its key as an index into {@code keyIndexes}. */
     int takeArrival(long nowNanos) {
-        long scheduledNanos = nextNanos;
+        long scheduledNanos = alignToTick(nextNanos);
         if (arrivalCount++ % LAG_SAMPLE_INTERVAL == 0) {
             context.timeline.recordSchedulingLag(scheduledNanos, nowNanos - scheduledNanos);
         }
         // The count must include this arrival before isExhausted can return true.
         context.scheduledCount.increment();
-        nextNanos = drawArrivalNanos(scheduledNanos, context.phase.rate());
+        nextNanos = drawArrivalNanos(nextNanos, context.phase.rate());
         int position = Arrays.binarySearch(cumulativeWeights, random.nextDouble(totalWeight));
         return position >= 0 ? position : -position - 1;
     }
@@ -59,6 +59,13 @@ final class ArrivalSchedule {
     boolean isExhausted() {
         LoadContext.Phase phase = context.phase;
         return phaseStartNanos == phase.startNanos() && nextNanos >= phase.endNanos();
+    }
+
+    private long alignToTick(long arrivalNanos) {
+        long tickNanos = context.config.getTickMs() * 1_000_000L;
+        return tickNanos == 0 || Double.isInfinite(context.phase.rate())
+                ? arrivalNanos
+                : Math.ceilDiv(arrivalNanos, tickNanos) * tickNanos;
     }
 
     private long drawArrivalNanos(long previousNanos, double rate) {

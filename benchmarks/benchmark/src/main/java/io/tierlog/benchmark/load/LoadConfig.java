@@ -75,6 +75,11 @@ public final class LoadConfig {
             description = "One more consumer starts this far behind in each step. Default: 30 for lagging-consumer.")
     private @Nullable Integer lagSeconds;
 
+    @Option(
+            names = "--tick-ms",
+            description = "Schedule all records on multiples of this interval, like synchronized devices.")
+    private int tickMs;
+
     @Option(names = "--consumers", description = "Consumers in a set. Default: ${DEFAULT-VALUE}.")
     private int consumerCount = 4;
 
@@ -244,6 +249,10 @@ public final class LoadConfig {
         return codec == null ? workload.getCodecs() : List.of(codec);
     }
 
+    int getTickMs() {
+        return tickMs;
+    }
+
     int getLagSeconds() {
         return Objects.requireNonNullElse(lagSeconds, workload == Workload.LAGGING_CONSUMER ? 30 : 0);
     }
@@ -401,6 +410,7 @@ public final class LoadConfig {
         requireRange("record-bytes", getRecordBytes(), MIN_RECORD_BYTES, MAX_RECORD_BYTES);
         requireRange("consumer-sets", getConsumerSetCount(), 1, 1000);
         requireRange("lag-seconds", getLagSeconds(), 0, 86_400);
+        requireRange("tick-ms", tickMs, 0, 1000);
         requireRange("consumers", consumerCount, 1, 1000);
         requireRange("generator-count", generatorCount, 1, getPartitionCount());
         requireRange("generator-index", generatorIndex, 0, generatorCount - 1);

@@ -24,13 +24,15 @@ public final class NettyEventLoop implements EventLoop {
     private volatile long recentMaximumLagNanos;
     private long windowMaximumLagNanos;
     private int lagProbeCount;
+    private long pollIntervalNanos;
 
     NettyEventLoop(String name, Consumer<Throwable> fatalErrorHandler) {
         this.fatalErrorHandler = fatalErrorHandler;
         this.delegate = new SingleThreadIoEventLoop(
                 null,
                 new DefaultThreadFactory(name, false, Thread.NORM_PRIORITY),
-                NettyTransport.createIoHandlerFactory(),
+                executor -> new IntervalIoHandler(
+                        NettyTransport.createIoHandlerFactory().newHandler(executor), () -> pollIntervalNanos),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MILLIS);
@@ -45,6 +47,11 @@ public final class NettyEventLoop implements EventLoop {
      */
     public static io.netty.channel.EventLoop unwrap(EventLoop loop) {
         return ((NettyEventLoop) loop).delegate;
+    }
+
+    /** Lets sockets, and tasks from other threads, wait for up to {@code intervalNanos}. Called on {@code loop}. */
+    public static void setPollInterval(EventLoop loop, long intervalNanos) {
+        ((NettyEventLoop) loop).pollIntervalNanos = intervalNanos;
     }
 
     @Override

@@ -44,6 +44,7 @@ public final class ThreadPriorities {
     private static final long LIVE_WORKER_TIME_SLICE_NANOS = 100_000;
 
     private static final long EVENT_LOOP_TIME_SLICE_NANOS = 300_000;
+    private static final long CONNECTION_LOOP_TIME_SLICE_NANOS = 10_000_000;
     private static final long DEFAULT_TIME_SLICE = 0;
 
     private ThreadPriorities() {}
@@ -60,6 +61,11 @@ public final class ThreadPriorities {
     /** Makes {@code loop} yield to the event loops and workers of live traffic. */
     public static void moveToBackground(EventLoop loop) {
         loop.execute(() -> applyPriority(Threads.Priority.BACKGROUND));
+    }
+
+    /** Lets the shards preempt {@code loop}, which keeps its share of the CPU time. */
+    public static void applyConnectionLoopPriority(EventLoop loop) {
+        loop.execute(() -> setAttributes(0, CONNECTION_LOOP_TIME_SLICE_NANOS));
     }
 
     static void applyEventLoopPriority() {

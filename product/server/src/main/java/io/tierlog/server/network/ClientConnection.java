@@ -136,6 +136,7 @@ public final class ClientConnection {
      */
     public void recordWriteTarget(int shardIndex, boolean expectsResponse) {
         expectsResponses = expectsResponse;
+        shard.countProduceRequest();
         writeFrequency.recordRequest(shard.getClock());
         int loopIndex = shardIndex != NO_SHARD && writeFrequency.isInfrequent()
                 ? shard.getConnectionLoopIndex(shardIndex)
@@ -211,6 +212,9 @@ public final class ClientConnection {
                 progress.recordProgress();
                 shard.getMetrics().recordResponse(exchange);
                 exchange.writeResponse(writer);
+                if (exchanges.isEmpty() && shard.hasPollInterval()) {
+                    writeFrequency.recordIdleStart(shard.getClock());
+                }
             }
         } catch (RuntimeException e) {
             LOG.error("Closing the connection of client={}: a response could not be encoded", this, e);

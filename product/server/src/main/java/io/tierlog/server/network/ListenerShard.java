@@ -5,6 +5,7 @@ import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.runtime.system.NettyEventLoop;
+import io.tierlog.runtime.system.ThreadPriorities;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ final class ListenerShard {
     private final ListenerSecurity security;
     private final PendingLogins pendingLogins;
     private final RequestPacer pacer;
+    private final PollPacer pollPacer;
     private final StallDetector stallDetector;
     private final FrameBudget frameBudget;
     private final ListenerMetrics metrics;
@@ -75,6 +77,8 @@ final class ListenerShard {
         this.frameBudget = frameBudget;
         this.responseBudget = responseBudget;
         this.pacer = new RequestPacer(eventLoop);
+        this.pollPacer = new PollPacer(
+                eventLoop, intervalNanos -> NettyEventLoop.setPollInterval(shard.eventLoop(), intervalNanos));
         this.stallDetector = new StallDetector(config, metrics, requestBudget, frameBudget, responseBudget);
         this.readBuffer = new SharedReadBuffer(environment.allocator());
         this.writer = new ResponseWriter(environment.allocator());
@@ -88,6 +92,9 @@ final class ListenerShard {
 
     /** Starts the periodic checks. Callable from any thread. */
     void start() {
+        if (isConnectionLoop()) {
+            ThreadPriorities.applyConnectionLoopPriority(eventLoop);
+        }
         eventLoop.execute(this::sweepConnections);
     }
 
@@ -133,6 +140,16 @@ final class ListenerShard {
         flushFirst(flushQueue, flushQueue.size());
         List.copyOf(connections).forEach(ClientConnection::close);
         readBuffer.release();
+    }
+
+    void countProduceRequest() {
+        if (isConnectionLoop()) {
+            pollPacer.countRequest();
+        }
+    }
+
+    boolean hasPollInterval() {
+        return pollPacer.hasInterval();
     }
 
     int getIndex() {
@@ -200,6 +217,10 @@ final class ListenerShard {
 
     SharedReadBuffer getReadBuffer() {
         return readBuffer;
+    }
+
+    private boolean isConnectionLoop() {
+        return index >= shardCount;
     }
 
     private void queueFlushTask() {

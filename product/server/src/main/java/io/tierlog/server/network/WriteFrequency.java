@@ -19,18 +19,39 @@ final class WriteFrequency {
     private long sampleStartNanos;
     private long meanIntervalNanos;
     private boolean infrequent;
+    private boolean idle;
+    private long idleStartNanos;
+    private long idleNanos;
+    private int idleCount;
+
+    /**
+     * Reports the last outstanding response on a loop with a poll interval. That interval makes a producer that waits for
+     * each response look infrequent, so its time from a response to the next request counts instead.
+     */
+    void recordIdleStart(Clock clock) {
+        idle = true;
+        idleStartNanos = clock.getMonotonicNanos();
+    }
 
     void recordRequest(Clock clock) {
+        if (idle) {
+            idle = false;
+            idleCount++;
+            idleNanos += clock.getMonotonicNanos() - idleStartNanos;
+        }
         if (requestCount++ % REQUESTS_PER_SAMPLE != 0) {
             return;
         }
         long nowNanos = clock.getMonotonicNanos();
         if (requestCount > 1) {
-            long intervalNanos = (nowNanos - sampleStartNanos) / REQUESTS_PER_SAMPLE;
+            long intervalNanos =
+                    (idleCount == REQUESTS_PER_SAMPLE ? idleNanos : nowNanos - sampleStartNanos) / REQUESTS_PER_SAMPLE;
             meanIntervalNanos += (intervalNanos - meanIntervalNanos) / SMOOTHING_SAMPLE_COUNT;
             infrequent = meanIntervalNanos > (infrequent ? FREQUENT_INTERVAL_NANOS : INFREQUENT_INTERVAL_NANOS);
         }
         sampleStartNanos = nowNanos;
+        idleNanos = 0;
+        idleCount = 0;
     }
 
     boolean isInfrequent() {

@@ -29,6 +29,22 @@ class WriteFrequencyTest {
         assertThat(isInfrequentAfterRequests(1)).isFalse();
     }
 
+    @Test
+    void classifiesAProducerThatOnlyThePollIntervalDelaysAsFrequent() {
+        assertThat(isInfrequentAfterPolledRequests(50)).isTrue();
+        assertThat(isInfrequentAfterPolledRequests(4)).isFalse();
+    }
+
+    private boolean isInfrequentAfterPolledRequests(int idleMs) {
+        for (int count = 0; count < 200; count++) {
+            frequency.recordRequest(clock);
+            nowNanos += 12_000_000L;
+            frequency.recordIdleStart(clock);
+            nowNanos += idleMs * 1_000_000L;
+        }
+        return frequency.isInfrequent();
+    }
+
     private boolean isInfrequentAfterRequests(int intervalMs) {
         for (int count = 0; count < 200; count++) {
             nowNanos += intervalMs * 1_000_000L;
