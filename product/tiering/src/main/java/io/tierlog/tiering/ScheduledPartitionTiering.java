@@ -292,6 +292,10 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         reportBacklog(eviction.computeBacklogBytes());
         if (leadership != null) {
             throttle.updateRate(nowNanos);
+            if (getTopic().isDeleted() || remoteLog.logStartOffset() >= log.getEndOffset()) {
+                // No record of the open segment is visible, so it leaves the disks without waiting for segment.ms.
+                closer.closeSegmentBelow(log.getEndOffset());
+            }
             closer.applyPressure(Math.max(isrPressure, shard.getDiskPressure()), computeBacklogShare() >= 0.5);
             leadership
                     .uploads()

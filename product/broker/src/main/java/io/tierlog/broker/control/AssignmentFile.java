@@ -132,10 +132,11 @@ final class AssignmentFile {
     }
 
     private boolean hasOwnChange(@Nullable Topic previousTopic, Topic topic) {
-        List<Partition> previousPartitions =
-                previousTopic != null && previousTopic.config().equals(topic.config())
-                        ? previousTopic.partitions()
-                        : List.of();
+        List<Partition> previousPartitions = previousTopic != null
+                        && previousTopic.config().equals(topic.config())
+                        && previousTopic.name().equals(topic.name())
+                ? previousTopic.partitions()
+                : List.of();
         for (int index : topic.listChangedIndexes(previousPartitions)) {
             List<Integer> replicas = topic.partitions().get(index).state().replicas();
             List<Integer> previousReplicas = index < previousPartitions.size()
@@ -158,6 +159,6 @@ final class AssignmentFile {
 
     /** Their upload may have been skipped, which after a restore would look like a lost object. */
     private static boolean passesDeletedRecords(RemoteLog previousLog, RemoteLog log) {
-        return log.endOffset() > previousLog.endOffset() && log.logStartOffset() > previousLog.endOffset();
+        return log.endOffset() > previousLog.endOffset() && log.getRetainedStartOffset() > previousLog.endOffset();
     }
 }

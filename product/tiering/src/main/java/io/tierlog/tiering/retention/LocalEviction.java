@@ -72,12 +72,15 @@ public final class LocalEviction {
             return Long.MAX_VALUE;
         }
         TopicConfig config = replica.getTopic().config();
-        long mandatoryEndOffset = Math.max(replica.getRemoteLog().logStartOffset(), findDamageEndOffset());
+        long hiddenEndOffset = replica.getTopic().isDeleted()
+                ? Long.MAX_VALUE
+                : replica.getRemoteLog().logStartOffset();
+        long mandatoryEndOffset = Math.max(replica.getRemoteLog().getRetainedStartOffset(), findDamageEndOffset());
         while (!matches.isEmpty()) {
             Match match = matches.getFirst();
             RemoteSegment entry = match.entry();
             long expiryTimeMs = RemoteRetention.computeExpiryTimeMs(entry.commitTimeMs(), config.localRetentionMs());
-            boolean due = match.endOffset() <= mandatoryEndOffset
+            boolean due = match.endOffset() <= Math.max(mandatoryEndOffset, hiddenEndOffset)
                     || expiryTimeMs <= replica.getImage().clusterTimeMs()
                     || (config.localRetentionBytes() >= 0
                             && log.getSizeBytes() - match.sizeBytes() >= config.localRetentionBytes());

@@ -44,7 +44,9 @@ public final class RemoteRetention {
 
     /** Requests what is due, and returns the cluster time of the next expiry or {@link Long#MAX_VALUE}. */
     public long evaluateState(long backlogBytes) {
-        if (requestPending || !replica.getTopic().getPolicy().appliesRetention()) {
+        if (requestPending
+                || replica.getTopic().isDeleted()
+                || !replica.getTopic().getPolicy().appliesRetention()) {
             return Long.MAX_VALUE;
         }
         RetentionScan scan =

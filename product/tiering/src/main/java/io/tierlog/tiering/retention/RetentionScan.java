@@ -16,6 +16,7 @@ final class RetentionScan {
     private final TieringInputs replica;
     private final TopicConfig config;
     private final RemoteLog remoteLog;
+    private final long holdOffset;
     private final Function<PageReference, @Nullable List<RemoteSegment>> findEntries;
 
     /** The committed bytes from the scan's position on; computed only under a size limit. */
@@ -47,6 +48,8 @@ final class RetentionScan {
         this.replica = replica;
         this.config = config;
         this.remoteLog = replica.getRemoteLog();
+        this.holdOffset =
+                replica.getTopic().findHoldOffset(replica.getPartitionId().index());
         this.findEntries = findEntries;
         this.logStartOffset = remoteLog.logStartOffset();
         if (config.retentionBytes() >= 0) {
@@ -93,7 +96,9 @@ final class RetentionScan {
     private void scanEntries(List<RemoteSegment> entries) {
         for (RemoteSegment entry : entries) {
             if (!skipExpired(entry.endOffset(), entry.sizeBytes(), entry.commitTimeMs())) {
-                nextExpiryTimeMs = RemoteRetention.computeExpiryTimeMs(entry.commitTimeMs(), config.retentionMs());
+                nextExpiryTimeMs = entry.endOffset() > holdOffset
+                        ? Long.MAX_VALUE
+                        : RemoteRetention.computeExpiryTimeMs(entry.commitTimeMs(), config.retentionMs());
                 return;
             }
         }
@@ -101,6 +106,9 @@ final class RetentionScan {
 
     /** Moves the scan past a page or a segment if all of it has expired, and returns whether it has. */
     private boolean skipExpired(long endOffset, long sizeBytes, long commitTimeMs) {
+        if (endOffset > Math.max(holdOffset, logStartOffset)) {
+            return false;
+        }
         boolean expired = endOffset <= logStartOffset
                 || RemoteRetention.computeExpiryTimeMs(commitTimeMs, config.retentionMs())
                         <= replica.getImage().clusterTimeMs()

@@ -158,7 +158,7 @@ final class ObjectCheck {
     }
 
     private boolean isRetained(long endOffset) {
-        return !replica.isClosed() && endOffset > replica.getRemoteLog().logStartOffset();
+        return !replica.isClosed() && endOffset > replica.getRemoteLog().getRetainedStartOffset();
     }
 
     /** Repeats a read that suggests damage, unless retention has meanwhile passed {@code endOffset}. */

@@ -83,7 +83,7 @@ public final class ReplicaScrubber {
                     && (recheckNanos == null || hasPassed(recheckNanos))) {
                 recheckNanosByKey.put(key, computeDeadlineNanos(config.getCheckDelay()));
                 long offset = Math.max(
-                        parsedKey.upload().startOffset(), replica.getRemoteLog().logStartOffset());
+                        parsedKey.upload().startOffset(), replica.getRemoteLog().getRetainedStartOffset());
                 return newObjectCheck.checkObject(offset, Long.MAX_VALUE);
             }
         }
@@ -94,7 +94,8 @@ public final class ReplicaScrubber {
     @Nullable
     CompletableFuture<?> checkNewObject() {
         RemoteLog remoteLog = replica.getRemoteLog();
-        long offset = Math.max(nextNewOffset, Math.max(replica.getLog().getStartOffset(), remoteLog.logStartOffset()));
+        long offset = Math.max(
+                nextNewOffset, Math.max(replica.getLog().getStartOffset(), remoteLog.getRetainedStartOffset()));
         long clusterTimeMs = replica.getImage().clusterTimeMs();
         if (!replica.isEpochMarkerCommitted()
                 || offset >= remoteLog.endOffset()
@@ -120,7 +121,7 @@ public final class ReplicaScrubber {
         if (range == null) {
             return null;
         }
-        long offset = Math.max(range.startOffset(), replica.getRemoteLog().logStartOffset());
+        long offset = Math.max(range.startOffset(), replica.getRemoteLog().getRetainedStartOffset());
         return oldObjectCheck.checkObject(offset, Long.MAX_VALUE).thenAccept(progress -> {
             uncheckedRemoteRanges.removeFirst();
             if (progress.nextOffset() > offset && progress.nextOffset() < range.endOffset()) {
@@ -174,12 +175,12 @@ public final class ReplicaScrubber {
 
     private void startRemotePass() {
         RemoteLog remoteLog = replica.getRemoteLog();
-        if (remoteLog.logStartOffset() < remoteLog.endOffset()) {
+        if (remoteLog.getRetainedStartOffset() < remoteLog.endOffset()) {
             nextRemotePassNanos = computeDeadlineNanos(config.interval());
-            long firstOffset = random.nextLong(remoteLog.logStartOffset(), remoteLog.endOffset());
+            long firstOffset = random.nextLong(remoteLog.getRetainedStartOffset(), remoteLog.endOffset());
             uncheckedRemoteRanges.add(new OffsetRange(firstOffset, remoteLog.endOffset()));
-            if (remoteLog.logStartOffset() < firstOffset) {
-                uncheckedRemoteRanges.add(new OffsetRange(remoteLog.logStartOffset(), firstOffset));
+            if (remoteLog.getRetainedStartOffset() < firstOffset) {
+                uncheckedRemoteRanges.add(new OffsetRange(remoteLog.getRetainedStartOffset(), firstOffset));
             }
         } else {
             nextRemotePassNanos = computeDeadlineNanos(config.getLocalInterval());

@@ -68,7 +68,7 @@ public final class ObjectRepair {
     }
 
     private static boolean isRetained(TieringInputs replica, RemoteSegment entry) {
-        return !replica.isClosed() && entry.endOffset() > replica.getRemoteLog().logStartOffset();
+        return !replica.isClosed() && entry.endOffset() > replica.getRemoteLog().getRetainedStartOffset();
     }
 
     private CompletableFuture<RepairInputs> readInputs(ObjectReader reader, String key, RemoteSegment entry) {

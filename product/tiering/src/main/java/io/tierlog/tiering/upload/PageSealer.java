@@ -132,7 +132,7 @@ final class PageSealer {
                 upload.getDescriptor().objectId(),
                 upload.getDescriptor().uploaderEpoch(),
                 entries,
-                replica.getRemoteLog().logStartOffset());
+                replica.getRemoteLog().getRetainedStartOffset());
 
         return upload.beginUpload()
                 .thenCompose(_ -> upload.putObject(ByteBuffer.wrap(page.content())))

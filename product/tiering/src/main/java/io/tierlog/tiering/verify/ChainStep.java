@@ -46,7 +46,7 @@ final class ChainStep {
         RemoteLog remoteLog = chain.remoteLog();
         this.verifier = verifier;
         this.chain = chain;
-        this.startOffset = remoteLog.skipGaps(Math.max(range.startOffset(), remoteLog.logStartOffset()));
+        this.startOffset = remoteLog.skipGaps(Math.max(range.startOffset(), remoteLog.getRetainedStartOffset()));
         this.limitOffset = Math.min(range.endOffset(), remoteLog.endOffset());
         this.confirmImage = confirmImage;
     }
@@ -160,7 +160,7 @@ final class ChainStep {
         }
         RemoteLog remoteLog = chain.remoteLog();
         // Only the log start offset may lie inside a segment.
-        long expectedOffset = startOffset == remoteLog.logStartOffset()
+        long expectedOffset = startOffset == remoteLog.getRetainedStartOffset()
                 ? Math.min(startOffset, entries.getFirst().startOffset())
                 : startOffset;
         List<Damage> damage = new ArrayList<>();
@@ -222,7 +222,7 @@ final class ChainStep {
         Partition partition = image.getPartition(chain.partitionId());
         return damage.stream()
                 .filter(item -> partition != null
-                        && item.endOffset() > partition.remoteLog().logStartOffset())
+                        && item.endOffset() > partition.remoteLog().getRetainedStartOffset())
                 .toList();
     }
 
