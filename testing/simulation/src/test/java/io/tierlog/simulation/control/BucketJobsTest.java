@@ -255,7 +255,8 @@ class BucketJobsTest {
                 0,
                 0,
                 false));
-        OffsetRange gap = cluster.sendRequest(new ControllerRequest.RecoverPartition(partitionId));
+        OffsetRange gap =
+                cluster.sendRequest(new ControllerRequest.RecoverPartition(partitionId, List.of(2, 3), false));
         simulation.runFor(Duration.ofSeconds(30));
         assertThat(getPartition().state().hasWritableLeader()).isFalse();
         store.setOutage(false);

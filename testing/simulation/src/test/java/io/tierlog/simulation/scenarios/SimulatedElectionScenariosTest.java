@@ -248,9 +248,10 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
         long latestOffset = history.getReportedLatestOffset();
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(history.getReportedLatestOffset()).isGreaterThan(latestOffset);
+        // The reachability probes send a request of 4 bytes and a response of 6 bytes per second.
         assertThat(network.getSentBytes(leader.getNode(), secondFollower.getNode()))
                 .isPositive()
-                .isEqualTo(sentBytes);
+                .isEqualTo(sentBytes + 5 * (4 + 6));
 
         producer.stopProducing();
         secondFollower.getNode().resumeWorkers();

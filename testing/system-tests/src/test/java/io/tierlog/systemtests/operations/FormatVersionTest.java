@@ -3,6 +3,7 @@ package io.tierlog.systemtests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tierlog.cli.cluster.NodeDirectory;
@@ -107,6 +108,7 @@ class FormatVersionTest {
                 .withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("io.tierlog").stream()
                         .flatMap(javaClass -> javaClass.getFields().stream())
                         .filter(field -> field.getRawType().isEquivalentTo(BlobFormat.class))
+                        .filter(field -> field.getModifiers().contains(JavaModifier.STATIC))
                         .map(FormatVersionTest::readConstant)
                         .toList();
     }

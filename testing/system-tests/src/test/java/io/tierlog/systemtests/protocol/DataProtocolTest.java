@@ -18,6 +18,7 @@ import io.tierlog.systemtests.harness.TestCluster;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -280,7 +281,9 @@ class DataProtocolTest {
             assertError(response.errorCode(), Errors.NONE);
             assertThat(producerIds.add(response.producerId())).isTrue();
         }
-        long producerId = producerIds.iterator().next();
+        // A broker's block of ids may be older than the topic. This id is newer, so the partition cannot have lost its
+        // state.
+        long producerId = Collections.max(producerIds) + (1L << 32);
         IntFunction<MemoryRecords> batchFactory = sequence -> MemoryRecords.withIdempotentRecords(
                 Compression.NONE, producerId, (short) 0, sequence, createRecords("a"));
         PartitionProduceResponse withoutFirstBatch =
