@@ -99,6 +99,12 @@ public final class SeedRun {
             case 1 -> settings.put("retention.ms", "4000");
             default -> {}
         }
+        if (simulation.getSeed() % 7 >= 5) {
+            settings.put("cleanup.policy", "compact,delete");
+            settings.put("delete.retention.ms", cluster.chooseElement(List.of("0", "1500", "86400000")));
+            settings.put("min.compaction.lag.ms", cluster.chooseElement(List.of("0", "0", "1000")));
+            settings.put("min.cleanable.dirty.ratio", cluster.chooseElement(List.of("0", "0.5")));
+        }
         boolean commitsOffsets = random.nextInt(incident == Incident.FULL_DISKS ? 2 : 4) == 0;
         workload.startClients(random.nextInt(1, 4), settings, commitsOffsets);
         LOG.info("Created partitions={} with settings={}", workload.getAllPartitions(), settings);

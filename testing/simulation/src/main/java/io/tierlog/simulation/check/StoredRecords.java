@@ -97,7 +97,7 @@ final class StoredRecords {
         return records;
     }
 
-    private static SegmentFooter decodeFooter(String key, byte[] object) {
+    static SegmentFooter decodeFooter(String key, byte[] object) {
         int footerBytes = ByteBuffer.wrap(object).getInt(object.length - SegmentFooter.TRAILER_BYTES);
         try {
             return SegmentFooter.decodeFooter(

@@ -2,7 +2,9 @@ package io.tierlog.simulation.client;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.CompactionConfig;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
@@ -11,6 +13,7 @@ import io.tierlog.metadata.TopicConfig;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulation.check.CommitHistory;
+import io.tierlog.simulation.check.CompactionCheck;
 import io.tierlog.simulation.check.RetentionCheck;
 import io.tierlog.simulation.check.SurvivalCheck;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -37,12 +40,14 @@ public final class InvariantChecker {
     private static final class Observation {
         private final PartitionHistory history;
         private final CommitHistory commits = new CommitHistory();
+        private final CompactionCheck compaction;
         private long checkedOffset;
 
         private @Nullable Partition partition;
         private @Nullable TopicConfig config;
 
-        Observation(PartitionId partitionId) {
+        Observation(PartitionId partitionId, SimulatedBucket bucket) {
+            this.compaction = new CompactionCheck(bucket, partitionId, commits);
             this.history = new PartitionHistory(partitionId);
         }
     }
@@ -68,7 +73,7 @@ public final class InvariantChecker {
     }
 
     private Observation createObservation(PartitionId partitionId) {
-        Observation observation = new Observation(partitionId);
+        Observation observation = new Observation(partitionId, bucket);
         survivalCheck.addPartition(partitionId, observation.commits);
         return observation;
     }
@@ -94,6 +99,10 @@ public final class InvariantChecker {
 
     public CommitHistory getCommits(PartitionId partitionId) {
         return Objects.requireNonNull(observations.get(partitionId)).commits;
+    }
+
+    public CompactionCheck getCompactionCheck(PartitionId partitionId) {
+        return Objects.requireNonNull(observations.get(partitionId)).compaction;
     }
 
     public SurvivalCheck getSurvivalCheck() {
@@ -122,6 +131,11 @@ public final class InvariantChecker {
         Partition partition = parsed == null ? null : cluster.getImage().getPartition(parsed.partitionId());
         if (parsed == null || partition == null) {
             return false;
+        }
+        if (parsed.upload().kind() != OpenUpload.Kind.MANIFEST_PAGE
+                && partition.remoteLog().compaction() != null
+                && observations.containsKey(parsed.partitionId())) {
+            return getCompactionCheck(parsed.partitionId()).isInChain(key);
         }
         RemoteSegment segment = committedSegments.get(key);
         return segment != null
@@ -155,6 +169,17 @@ public final class InvariantChecker {
             }
             if (partition != previous || observation.commits.getEndOffset() != observation.checkedOffset) {
                 checkDurability(observation, partition);
+            }
+            CompactionConfig compaction = previous != null && partition.remoteLog() == previous.remoteLog()
+                    ? null
+                    : getConfig(observation).compaction();
+            if (compaction != null) {
+                observation.compaction.observeChain(
+                        image.clusterId(),
+                        partition.remoteLog(),
+                        compaction,
+                        previous != null,
+                        cluster.getSimulation().getNowNanos());
             }
             if (previous == null) {
                 partition
@@ -218,7 +243,8 @@ public final class InvariantChecker {
                 logStartOffset >= previousOffset
                         && Stream.of(config, Objects.requireNonNullElse(observation.config, config))
                                 .anyMatch(candidate -> RetentionCheck.isExpired(
-                                        observation.commits, startOffset, logStartOffset, candidate, nowNanos)),
+                                                observation.commits, startOffset, logStartOffset, candidate, nowNanos)
+                                        || observation.compaction.exceedsRetentionBytes(logStartOffset, candidate)),
                 "Retention: logStartOffset moved from %d to %d, with deletableEndOffset=%d, retentionMs=%d and retentionBytes=%d",
                 previousOffset,
                 logStartOffset,
@@ -289,6 +315,9 @@ public final class InvariantChecker {
         long expectedOffset = previousLog.endOffset();
         for (RemoteSegment segment : remoteLog.segments()) {
             String key = ObjectKeys.formatSegmentKey(clusterId, history.getPartitionId(), segment);
+            if (segment.isCompacted()) {
+                continue;
+            }
             // After a restore, a segment can be committed a second time.
             if (!recordSegment(clusterId, history.getPartitionId(), segment)
                     && segment.startOffset() < previousLog.endOffset()) {

@@ -2,11 +2,13 @@ package io.tierlog.simulation.client;
 
 import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.CompactionState;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
@@ -40,6 +42,13 @@ public final class OffsetProber {
 
     /** Checks timestamp look-ups against the history, which must be complete, while nothing is written or deleted. */
     public void checkTimestamps() {
+        CompactionState compaction =
+                cluster.getPartition(partitionId).remoteLog().getCompaction();
+        Set<Long> absentOffsets = checker.getCompactionCheck(partitionId).listAbsentOffsets();
+        if (compaction.replacementCount() > 0) {
+            // The leader's metadata must have the latest compacted object.
+            simulation.runFor(Duration.ofMillis(200));
+        }
         long earliestOffset = awaitOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
         long timestamp = TestRecords.TIMESTAMP_RANGE
                 - 1L
@@ -51,6 +60,9 @@ public final class OffsetProber {
         long maxTimestamp = -1;
         for (Map.Entry<Long, Long> entry :
                 history.getRecordIdsByOffset().tailMap(earliestOffset).entrySet()) {
+            if (absentOffsets.contains(entry.getKey())) {
+                continue;
+            }
             long recordTimestamp = TestRecords.getTimestamp(entry.getValue());
             if (expectedOffset < 0 && recordTimestamp >= timestamp) {
                 expectedOffset = entry.getKey();
@@ -62,7 +74,9 @@ public final class OffsetProber {
         }
         long offset = awaitOffset(timestamp);
         long maxOffset = awaitOffset(ListOffsetsRequest.MAX_TIMESTAMP);
-        if (awaitOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP) == earliestOffset) {
+        if (awaitOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP) == earliestOffset
+                && cluster.getPartition(partitionId).remoteLog().getCompaction().replacementCount()
+                        == compaction.replacementCount()) {
             history.checkCondition(
                     offset == expectedOffset, "timestamp=%d gave offset=%d, not %d", timestamp, offset, expectedOffset);
             history.checkCondition(

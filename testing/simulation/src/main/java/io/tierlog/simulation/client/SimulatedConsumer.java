@@ -250,6 +250,14 @@ public final class SimulatedConsumer {
         }
     }
 
+    private void checkSkippedOffsets(PartitionHistory history, long startOffset, long endOffset) {
+        history.checkCondition(
+                checker.getCompactionCheck(history.getPartitionId()).wasRemoved(startOffset, endOffset),
+                "A batch lacks the offsets [%d, %d), which no compaction has removed",
+                startOffset,
+                endOffset);
+    }
+
     private int checkRecords(PartitionHistory history, ReadSession.PartitionRead read, long fetchOffset) {
         long position = fetchOffset;
         int batchCount = 0;
@@ -257,7 +265,7 @@ public final class SimulatedConsumer {
                 MemoryRecords.readableRecords(read.records().nioBuffer()).batches()) {
             batch.ensureValid();
             batchCount++;
-            if (batch.countOrNull() == 0) {
+            if (batch.countOrNull() == 0 && batch.partitionLeaderEpoch() == RecordBatch.NO_PARTITION_LEADER_EPOCH) {
                 long gapEndOffset = checker.skipGaps(read.partitionId(), position);
                 history.checkCondition(
                         batch.nextOffset() <= gapEndOffset && position < batch.nextOffset(),
@@ -283,9 +291,13 @@ public final class SimulatedConsumer {
                     batch.lastOffset(),
                     read.highWatermark());
             checker.checkCommitted(read.partitionId(), batch.nextOffset());
+            long nextOffset = batch.baseOffset();
             for (Record logRecord : batch) {
-                history.observeRecord(logRecord.offset(), logRecord.value().getLong());
+                history.observeRecord(logRecord.offset(), TestRecords.readRecordId(logRecord));
+                checkSkippedOffsets(history, Math.max(nextOffset, position), logRecord.offset());
+                nextOffset = logRecord.offset() + 1;
             }
+            checkSkippedOffsets(history, Math.max(nextOffset, position), batch.nextOffset());
             position = batch.nextOffset();
             history.observeBatchEnd(batch.partitionLeaderEpoch(), position);
             lastBatchEnds.put(read.partitionId(), new LogPosition(batch.partitionLeaderEpoch(), position));

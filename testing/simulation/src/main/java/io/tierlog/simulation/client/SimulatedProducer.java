@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.Topic;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.ClientConnection;
 import io.tierlog.simulation.cluster.SimulatedCluster;
@@ -39,6 +40,7 @@ public final class SimulatedProducer {
 
     private int nextSequence;
     private long acknowledgedBatchCount;
+    private boolean topicCompacted;
     private boolean running;
 
     public SimulatedProducer(SimulatedCluster cluster, PartitionHistory history, boolean idempotent) {
@@ -83,7 +85,13 @@ public final class SimulatedProducer {
         int recordCount = 1 + simulation.getRandom().nextInt(3);
         long firstRecordId = history.allocateRecordIds(recordCount);
         Batch batch = new Batch(
-                TestRecords.createBatch(producerId, nextSequence, firstRecordId, recordCount, simulation.getRandom()),
+                TestRecords.createBatch(
+                        producerId,
+                        nextSequence,
+                        firstRecordId,
+                        recordCount,
+                        simulation.getRandom(),
+                        isTopicCompacted()),
                 firstRecordId,
                 recordCount);
         nextSequence += recordCount;
@@ -207,5 +215,12 @@ public final class SimulatedProducer {
             connection.close();
             connection = null;
         }
+    }
+
+    /** A restored image may lack the topic for a while. */
+    private boolean isTopicCompacted() {
+        Topic topic = cluster.getImage().getTopic(history.getPartitionId().topicId());
+        topicCompacted = topicCompacted || (topic != null && topic.config().compaction() != null);
+        return topicCompacted;
     }
 }
