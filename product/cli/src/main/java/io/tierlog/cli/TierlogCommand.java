@@ -1,8 +1,10 @@
 package io.tierlog.cli;
 
+import io.tierlog.cli.client.AclCommand;
 import io.tierlog.cli.client.ConsumeCommand;
 import io.tierlog.cli.client.GroupCommand;
 import io.tierlog.cli.client.ProduceCommand;
+import io.tierlog.cli.client.QuotaCommand;
 import io.tierlog.cli.client.TopicCommand;
 import io.tierlog.cli.client.UserCommand;
 import io.tierlog.cli.cluster.ClusterCommand;
@@ -58,6 +60,8 @@ public final class TierlogCommand {
             TopicCommand.class,
             GroupCommand.class,
             UserCommand.class,
+            AclCommand.class,
+            QuotaCommand.class,
             ProduceCommand.class,
             ConsumeCommand.class,
             ControllerCommand.class,
