@@ -97,6 +97,9 @@ final class TopicSettings {
             new Definition("leader.replication.throttled.replicas", LIST, "", ANY_VALUE),
             new Definition("index.interval.bytes", INT, "4096", atLeast(0)),
             new Definition("message.downconversion.enable", BOOLEAN, "true", ANY_VALUE),
+            new Definition("errors.deadletterqueue.group.enable", BOOLEAN, "false", ANY_VALUE),
+            new Definition("remote.copy.lag.bytes", LONG, "-1", atLeast(-1)),
+            new Definition("remote.copy.lag.ms", LONG, "0", atLeast(-1)),
             new Definition("preallocate", BOOLEAN, "false", ANY_VALUE),
             new Definition("remote.log.delete.on.disable", BOOLEAN, "false", ANY_VALUE),
             new Definition("segment.index.bytes", INT, "10485760", atLeast(4)));

@@ -184,7 +184,7 @@ final class KafkaServer {
     }
 
     private void registerHandlers(ApiTable table, ShardMetadata metadata, LogService logService) {
-        table.registerHandler(ApiKeys.METADATA, new MetadataHandler(metadata));
+        table.registerHandler(ApiKeys.METADATA, new MetadataHandler(metadata, config.autoCreateTopics()));
         table.registerHandler(ApiKeys.DESCRIBE_CLUSTER, new DescribeClusterHandler(metadata));
         table.registerHandler(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, new DescribeTopicPartitionsHandler(metadata));
         registerGroupHandlers(table, metadata, new GroupAccess(coordinator));

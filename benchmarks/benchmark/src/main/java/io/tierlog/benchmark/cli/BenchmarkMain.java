@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             RunCommand.class,
             GroupsCommand.class,
+            CompactionCommand.class,
             RequestsCommand.class,
             CompareCommand.class,
             ReportCommand.class

@@ -44,7 +44,8 @@ public record NodeConfig(
         Scrub scrub,
         int shardCount,
         Duration producerIdExpiration,
-        Duration offsetsRetention) {
+        Duration offsetsRetention,
+        boolean autoCreateTopics) {
     private static final Endpoint DEFAULT_BROKER_ADDRESS = new Endpoint("127.0.0.1", 9092);
     private static final int MAX_DEFAULT_SHARD_COUNT = 8;
 
@@ -156,7 +157,8 @@ public record NodeConfig(
                         Settings.SCRUB_INTERVAL.findValue(values).orElse(Duration.ofDays(7))),
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)),
-                Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)));
+                Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)),
+                Settings.AUTO_CREATE_TOPICS.findValue(values).orElse(false));
         config.validateAddresses();
         return config;
     }
@@ -212,7 +214,8 @@ public record NodeConfig(
                 scrub,
                 newShardCount,
                 producerIdExpiration,
-                offsetsRetention);
+                offsetsRetention,
+                autoCreateTopics);
     }
 
     private static @Nullable External parseExternal(Map<String, String> values) {

@@ -45,6 +45,8 @@ final class Settings {
             "producer.id.expiration.ms",
             value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
 
+    static final Setting<Boolean> AUTO_CREATE_TOPICS =
+            new Setting<>("auto.create.topics.enable", Settings::parseBoolean);
     static final Setting<Duration> OFFSETS_RETENTION = new Setting<>(
             "offsets.retention.ms", value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE)));
 
@@ -86,6 +88,7 @@ final class Settings {
             ALLOW_UNAUTHENTICATED,
             RACK,
             REPLICATION_COMPRESSION,
+            AUTO_CREATE_TOPICS,
             STORE_BUCKET,
             STORE_ENDPOINT,
             STORE_REGION,

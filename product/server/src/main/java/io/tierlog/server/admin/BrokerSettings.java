@@ -39,7 +39,11 @@ final class BrokerSettings {
     static List<SettingDescription> describeSettings(NodeConfig config) {
         BrokerSettings result = new BrokerSettings();
         result.addNodeSettings(config);
-        result.addSetting("auto.create.topics.enable", ConfigDef.Type.BOOLEAN, false, false);
+        result.addSetting(
+                "auto.create.topics.enable",
+                ConfigDef.Type.BOOLEAN,
+                config.autoCreateTopics(),
+                config.autoCreateTopics());
         result.addSetting("delete.topic.enable", ConfigDef.Type.BOOLEAN, true, false);
         result.addSetting("default.replication.factor", ConfigDef.Type.INT, DEFAULT_REPLICATION_FACTOR, false);
         result.addSetting("num.partitions", ConfigDef.Type.INT, 1, false);

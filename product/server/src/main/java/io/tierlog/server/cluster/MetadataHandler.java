@@ -26,14 +26,17 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Answers Metadata. It never creates a topic. */
+/** Answers Metadata. */
 public final class MetadataHandler implements ApiHandler<MetadataRequest> {
     private static final short FIRST_TOPIC_ID_VERSION = 12;
 
     private final ShardMetadata metadata;
     private final TopicMetadataCache cache = new TopicMetadataCache();
 
-    public MetadataHandler(ShardMetadata metadata) {
+    private final @Nullable AutomaticTopics automaticTopics;
+
+    public MetadataHandler(ShardMetadata metadata, boolean autoCreateTopics) {
+        this.automaticTopics = autoCreateTopics ? new AutomaticTopics(metadata) : null;
         this.metadata = metadata;
     }
 
@@ -69,11 +72,16 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
             }
         }
 
+        List<MetadataResponseTopic> topics = describeTopics(permissions, image, request);
+        if (automaticTopics != null && request.allowAutoTopicCreation()) {
+            for (MetadataResponseTopic topic : topics) {
+                if (topic.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
+                    automaticTopics.requestTopic(context, topic.name());
+                }
+            }
+        }
         KeyedEntries.addNamedEntries(
-                response.topics(),
-                describeTopics(permissions, image, request),
-                MetadataResponseTopic::name,
-                MetadataResponseTopic::setName);
+                response.topics(), topics, MetadataResponseTopic::name, MetadataResponseTopic::setName);
         return response;
     }
 

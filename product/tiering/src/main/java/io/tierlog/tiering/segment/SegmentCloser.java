@@ -187,6 +187,10 @@ public final class SegmentCloser {
         Topic topic = replica.getTopic();
         TopicConfig config = topic.config();
         long segmentMs = Math.min(config.segmentMs(), MAX_LIFETIME_MS);
+        if (config.compaction() != null) {
+            // Only uploaded records are compacted.
+            segmentMs = Math.min(segmentMs, Math.max(config.compaction().maxLagMs(), MIN_RETENTION_LIFETIME_MS));
+        }
         long jitteredMs = segmentMs - (long) (jitterFraction * Math.min(config.segmentJitterMs(), segmentMs));
         if (!hasClosedSegment && segmentMs >= MIN_STAGGERED_SEGMENT_MS) {
             jitteredMs = Math.min(jitteredMs, staggerLimit(segmentMs));

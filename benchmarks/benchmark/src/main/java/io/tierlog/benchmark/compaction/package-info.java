@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.benchmark.compaction;
+
+import org.jspecify.annotations.NullMarked;
