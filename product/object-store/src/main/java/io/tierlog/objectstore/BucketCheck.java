@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Exercises every operation that a node needs on one small object, and names what the bucket refuses or lacks. */
@@ -63,6 +64,12 @@ public final class BucketCheck {
                 checkMultipartCompletion(readable);
             }
         });
+        // A CreateMultipartUpload whose response was lost leaves an upload whose id only a listing shows.
+        store.listMultipartUploads(key)
+                .thenCompose(uploads -> CompletableFuture.allOf(
+                        uploads.stream().map(store::abortMultipartUpload).toArray(CompletableFuture<?>[]::new)))
+                .handle((_, _) -> key)
+                .join();
         runStep("DeleteObjects", "s3:DeleteObject", this::checkDeletion);
     }
 

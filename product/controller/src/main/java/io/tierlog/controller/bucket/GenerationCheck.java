@@ -91,6 +91,10 @@ final class GenerationCheck {
                 && (!listing.snapshots().isEmpty()
                         || image.topics().values().stream()
                                 .flatMap(topic -> topic.partitions().stream())
-                                .allMatch(partition -> partition.remoteLog().endOffset() == 0));
+                                .allMatch(partition -> partition
+                                                .remoteLog()
+                                                .pages()
+                                                .isEmpty()
+                                        && partition.remoteLog().segments().isEmpty()));
     }
 }

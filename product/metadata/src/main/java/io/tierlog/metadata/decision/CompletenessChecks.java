@@ -83,7 +83,8 @@ final class CompletenessChecks {
                         .count();
     }
 
-    private boolean isAwaited(int brokerId) {
+    /** Returns whether the broker has not registered since the restore. */
+    boolean isAwaited(int brokerId) {
         BrokerRegistration broker = entry.getImage().getBroker(brokerId);
         return broker != null && broker.startId().equals(Restoration.NO_START_ID);
     }

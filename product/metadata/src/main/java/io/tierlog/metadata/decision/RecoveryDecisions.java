@@ -12,6 +12,7 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -140,6 +141,31 @@ final class RecoveryDecisions {
         long remoteEndOffset = partition.remoteLog().endOffset();
         if (recovery != null && remoteEndOffset >= recovery.gap().startOffset()) {
             recordGap(partitionId, recovery.gap().endOffset());
+        }
+    }
+
+    /** Refuses further partitions while a broker that has not registered since the restore may hold partitions with their ids. */
+    void requireKnownPartitionCount(UUID topicId) {
+        RestoreState restore = entry.getImage().restoreState();
+        if (restore == null
+                || !restore.mayLackPartition(
+                        topicId,
+                        entry.requireTopic(topicId)
+                                .partitions()
+                                .getFirst()
+                                .state()
+                                .minIsrSize())) {
+            return;
+        }
+        List<Integer> awaitedBrokerIds = restore.directories().stream()
+                .map(ReplicaDirectory::brokerId)
+                .filter(checks::isAwaited)
+                .toList();
+        if (!awaitedBrokerIds.isEmpty()) {
+            throw new RequestException(
+                    Errors.BROKER_NOT_AVAILABLE,
+                    "Cannot add partitions yet: the brokers %s have not registered since the restore, and may hold partitions that its snapshot lacks. Start or unregister them"
+                            .formatted(awaitedBrokerIds));
         }
     }
 

@@ -111,8 +111,8 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
                 segment.getEpoch(),
                 segment.getStartOffset(),
                 Math.min(segment.getEndOffset(), remoteLog.endOffset()));
-        // The committed log says nothing about epochs after its report.
-        return offset != NO_DIVERGENCE || segment.getEpoch() > committedLog.getLastEpoch()
+        // A leader after the report may have committed records that the reporting leader did not have.
+        return offset != NO_DIVERGENCE || log.getLastEpoch() > committedLog.getLastEpoch()
                 ? offset
                 : findOtherEpoch(
                         committedLog.epochs(),

@@ -139,12 +139,18 @@ public final class PartitionLeader implements Leadership {
         return stalledTicks >= COMMIT_STALL_TICKS || !hasMinimumIsr();
     }
 
-    /** Requests another leader if an in-sync follower accepts writes. */
+    /**
+     * Requests another leader if an in-sync follower accepts writes. Followers with a full disk must leave the ISR first:
+     * leaders that resign to each other never finish the upload that would free their disks.
+     */
     public void resignForFullDisk() {
         boolean followerHasSpace = Arrays.stream(commitState.getRequiredFollowers())
                 .map(FollowerProgress::getLink)
                 .anyMatch(link -> link != null && link.getDiskPressure() < 1);
-        if (followerHasSpace && !resignedInTick) {
+        boolean followerMayBeFull = Arrays.stream(commitState.getRequiredFollowers())
+                .map(FollowerProgress::getLink)
+                .anyMatch(link -> link == null || link.getDiskPressure() == DiskBudget.FULL_PRESSURE);
+        if (followerHasSpace && !followerMayBeFull && !resignedInTick) {
             resignedInTick = true;
             requests.resignLeadership(log.getPartitionId(), leaderEpoch, "the disk is full");
             requestTick();

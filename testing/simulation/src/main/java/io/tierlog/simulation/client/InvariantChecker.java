@@ -258,10 +258,11 @@ public final class InvariantChecker {
         // A restored chain ends below evicted segments only at a damaged footer, or at uploads that were skipped.
         for (SimulatedBroker broker : cluster.getBrokers()) {
             int brokerId = broker.getBrokerId();
-            LocalLog log = broker.findLog(observation.history.getPartitionId());
+            LocalLog log = broker.findOpenLog(observation.history.getPartitionId());
             if (log != null) {
                 observation.commits.observeLog(log, cluster.getSimulation().getNowNanos());
-                if (partition.state().replicas().contains(brokerId)
+                if (broker.findReadyBroker() != null
+                        && partition.state().replicas().contains(brokerId)
                         && log.getStartOffset() > partition.remoteLog().endOffset()
                         && log.getStartOffset() > findEvictableEndOffset(observation.commits, partition.remoteLog())
                         && partition.remoteLog().detachedSegments().stream().allMatch(RemoteSegment::hasFooter)) {

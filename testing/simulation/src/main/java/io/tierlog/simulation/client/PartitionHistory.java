@@ -151,7 +151,9 @@ public final class PartitionHistory {
 
     /** Records an earliest offset; {@code minimumOffset} is what had been reported when the request was sent. */
     public void observeEarliestOffset(long offset, long minimumOffset) {
-        checkCondition(offset >= minimumOffset, "The earliest offset decreased from %d to %d", minimumOffset, offset);
+        // A leader that a recovery could not reach knows nothing of the gap.
+        checkCondition(
+                offset >= minimumOffset || split, "The earliest offset decreased from %d to %d", minimumOffset, offset);
         reportedEarliestOffset = Math.max(reportedEarliestOffset, offset);
     }
 

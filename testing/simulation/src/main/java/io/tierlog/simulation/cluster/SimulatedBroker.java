@@ -184,9 +184,13 @@ public final class SimulatedBroker {
 
     /** Returns the log of a partition, if the broker is ready and has one. */
     public @Nullable LocalLog findLog(PartitionId partitionId) {
-        Broker ready = findReadyBroker();
-        if (ready != null) {
-            for (LocalLog log : ready.getStorage()
+        return findReadyBroker() == null ? null : findOpenLog(partitionId);
+    }
+
+    /** Like {@link #findLog}, but also before the broker is ready: one shard can commit while another is blocked. */
+    public @Nullable LocalLog findOpenLog(PartitionId partitionId) {
+        if (node.isRunning() && broker != null) {
+            for (LocalLog log : broker.getStorage()
                     .getLogStore(partitionId.getShardIndex(shardCount))
                     .getLogs()) {
                 if (log.getPartitionId().equals(partitionId)) {

@@ -86,7 +86,7 @@ class RollingRestartTest {
                 "the controller waits",
                 () -> Monitoring.getPath(cluster, controller, "/ready")
                         .body()
-                        .contains("has not caught up with a quorum"));
+                        .contains("is in no quorum: it waits at the vote gate"));
         assertThat(Monitoring.getPath(cluster, broker, "/ready").statusCode()).isEqualTo(503);
         assertThat(Monitoring.getPath(cluster, broker, "/health").statusCode()).isEqualTo(200);
 
