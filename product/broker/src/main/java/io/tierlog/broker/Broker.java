@@ -131,7 +131,10 @@ public final class Broker {
                 environment,
                 config.brokerId(),
                 metadataClient,
+                config.dataDirectory(),
                 logServices.stream().map(LogService::getEventLoop).toList(),
+                () -> shards.stream()
+                        .anyMatch(shard -> shard.getReplication().getPacing().hasRecentAppends()),
                 this::markCutOffReplicas);
     }
 

@@ -22,6 +22,12 @@ final class ClusterMetrics {
                             .filter(partition -> PartitionHealth.classifyState(partition.state()) == health)
                             .count());
         }
+        metrics.registerGauge(
+                "cluster_demoted_brokers",
+                "Brokers that are demoted because they are slower than their peers; 0 on a standby controller",
+                () -> (double) activeImage.get().brokers().values().stream()
+                        .filter(BrokerRegistration::isDemoted)
+                        .count());
         for (BrokerRegistration.Status status : BrokerRegistration.Status.values()) {
             metrics.registerGauge(
                     "cluster_brokers{status=\"" + status.name().toLowerCase(Locale.ROOT) + "\"}",

@@ -4,6 +4,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.wire.BrokerCondition;
+import io.tierlog.metadata.wire.BrokerDelays;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -97,6 +98,15 @@ final class FailureDetector {
         return session != null
                 && !session.isClosed()
                 && session.getCondition().unreachableBrokerIds().contains(targetId);
+    }
+
+    /** Returns the delays that the broker has reported, or null without a recent heartbeat. */
+    @Nullable
+    BrokerDelays findDelays(int brokerId) {
+        BrokerSession session = findSession(brokerId);
+        return session != null && hasRecentHeartbeat(brokerId)
+                ? session.getCondition().delays()
+                : null;
     }
 
     boolean hasUnreachableBroker() {

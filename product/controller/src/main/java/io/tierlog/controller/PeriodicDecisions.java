@@ -2,8 +2,10 @@ package io.tierlog.controller;
 
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.controller.ProposalQueue.Priority;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.decision.EntryBuilder;
+import io.tierlog.metadata.decision.PartitionRates;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,12 +17,24 @@ final class PeriodicDecisions {
     /** Each move makes the clients of one partition reconnect, so the moves are spread out. */
     private static final int PREFERRED_LEADER_MOVES_PER_TICK = 8;
 
+    /** Leaders move for load once in five minutes on average, because each move adds an epoch to the metadata. */
+    private static final int TICKS_PER_LOAD_MOVE = 600;
+
+    /** The moves that may follow a change of the load, {@link #MIN_TICKS_BETWEEN_LOAD_MOVES} apart. */
+    private static final int LOAD_MOVE_BURST = 60;
+
+    private static final int MIN_TICKS_BETWEEN_LOAD_MOVES = 4;
+
     private final ControllerConfig config;
     private final RunningClock runningClock;
     private final ClusterClock clusterClock;
     private final EventLoop loop;
     private final ProposalQueue proposals;
     private final FailureDetector detector;
+    private final DemotionPolicy demotionPolicy = new DemotionPolicy();
+    private final PartitionRates rates = new PartitionRates();
+    private int loadMoveCreditTicks = LOAD_MOVE_BURST * TICKS_PER_LOAD_MOVE;
+    private int ticksSinceLoadMove;
     private boolean statusProposalQueued;
 
     private long lastBrokerChangeNanos;
@@ -91,9 +105,44 @@ final class PeriodicDecisions {
         if (detector.hasUnreachableBroker()) {
             entry.replaceUnreachableLeaders();
         }
-        if (runningClock.getRunningNanos() - lastBrokerChangeNanos
-                > config.preferredLeaderDelay().toNanos()) {
-            entry.restorePreferredLeaders(PREFERRED_LEADER_MOVES_PER_TICK);
+        rates.sampleImage(entry.getImage());
+        decideDemotions(entry);
+        balanceLeaders(entry);
+    }
+
+    private void decideDemotions(EntryBuilder entry) {
+        for (BrokerRegistration broker : entry.getImage().brokers().values()) {
+            if (broker.isDemoted() && detector.isLongUnavailable(broker.brokerId())) {
+                // A dead broker must not prevent the demotion of another one.
+                entry.setBrokerDemotion(broker.brokerId(), null);
+            }
+        }
+        for (DemotionPolicy.Change change : demotionPolicy.decideChanges(
+                entry.getImage().brokers().values(), detector::findDelays, rates::getBrokerTraffic)) {
+            int brokerId = change.broker().brokerId();
+            entry.setBrokerDemotion(brokerId, change.cause());
+            recordBrokerChange();
+            if (change.cause() == null) {
+                LOG.info("Ending the demotion of broker {}: {}", brokerId, change.delays());
+            } else {
+                LOG.warn("Demoting broker {} (cause={}): {}", brokerId, change.cause(), change.delays());
+            }
+        }
+    }
+
+    private void balanceLeaders(EntryBuilder entry) {
+        boolean brokersStable = runningClock.getRunningNanos() - lastBrokerChangeNanos
+                > config.preferredLeaderDelay().toNanos();
+        loadMoveCreditTicks = Math.min(loadMoveCreditTicks + 1, LOAD_MOVE_BURST * TICKS_PER_LOAD_MOVE);
+        ticksSinceLoadMove = Math.min(ticksSinceLoadMove + 1, MIN_TICKS_BETWEEN_LOAD_MOVES);
+        boolean allowsLoadMove = brokersStable
+                && loadMoveCreditTicks >= TICKS_PER_LOAD_MOVE
+                && ticksSinceLoadMove == MIN_TICKS_BETWEEN_LOAD_MOVES;
+        if (entry.balanceLeaders(
+                rates::getBytesPerSecond, brokersStable ? PREFERRED_LEADER_MOVES_PER_TICK : 0, allowsLoadMove)) {
+            LOG.info("Moving a leadership away from a broker that leads more than its share of the bytes");
+            loadMoveCreditTicks -= TICKS_PER_LOAD_MOVE;
+            ticksSinceLoadMove = 0;
         }
     }
 }

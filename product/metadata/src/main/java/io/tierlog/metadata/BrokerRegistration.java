@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param directoryId identifies the data directory; an erased directory gets a new one
  * @param externalAddress where clients of the external listener reach the broker, or null if it has no such listener
  * @param drained the broker gets no new replica; unlike the other components, this outlasts a restart
+ * @param demotionCause set while the broker is demoted: it replicates, but leads and is in an ISR only where it is needed
  */
 public record BrokerRegistration(
         int brokerId,
@@ -25,7 +26,8 @@ public record BrokerRegistration(
         @Nullable String rack,
         int shardCount,
         Status status,
-        boolean drained) {
+        boolean drained,
+        @AddedField @Nullable DemotionCause demotionCause) {
 
     /** Whether the broker may lead partitions and join ISRs; only an active one may. */
     public enum Status {
@@ -42,14 +44,22 @@ public record BrokerRegistration(
     }
 
     public BrokerRegistration withStatus(Status newStatus) {
-        return copyRegistration(newStatus, drained);
+        return copyRegistration(newStatus, drained, demotionCause);
     }
 
     public BrokerRegistration withDrained(boolean isDrained) {
-        return copyRegistration(status, isDrained);
+        return copyRegistration(status, isDrained, demotionCause);
     }
 
-    private BrokerRegistration copyRegistration(Status newStatus, boolean isDrained) {
+    public BrokerRegistration withDemotionCause(@Nullable DemotionCause cause) {
+        return copyRegistration(status, drained, cause);
+    }
+
+    public boolean isDemoted() {
+        return demotionCause != null;
+    }
+
+    private BrokerRegistration copyRegistration(Status newStatus, boolean isDrained, @Nullable DemotionCause cause) {
         return new BrokerRegistration(
                 brokerId,
                 brokerEpoch,
@@ -61,6 +71,7 @@ public record BrokerRegistration(
                 rack,
                 shardCount,
                 newStatus,
-                isDrained);
+                isDrained,
+                cause);
     }
 }

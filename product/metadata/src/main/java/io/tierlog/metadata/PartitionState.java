@@ -83,4 +83,9 @@ public record PartitionState(
     public static int getFirstLeaderEpoch(int generation) {
         return generation << EPOCH_COUNTER_BITS;
     }
+
+    /** Returns how many ISR members must remain without a demoted one. A slow broker is no reason to keep a single copy. */
+    public int getMinIsrSizeForDemotion() {
+        return Math.max(minIsrSize, 2);
+    }
 }

@@ -149,11 +149,13 @@ public final class MetadataClient implements ControllerClient {
         return loop;
     }
 
-    /** Sets the condition that the heartbeats report, and reports a change at once. */
+    /** Sets the condition that the heartbeats report, and reports a change other than of the delays at once. */
     public void reportCondition(BrokerCondition newCondition) {
         loop.execute(() -> {
-            if (!condition.equals(newCondition)) {
-                condition = newCondition;
+            boolean urgent = condition.blockedMs() != newCondition.blockedMs()
+                    || !condition.unreachableBrokerIds().equals(newCondition.unreachableBrokerIds());
+            condition = newCondition;
+            if (urgent) {
                 sendSessionHeartbeat();
             }
         });

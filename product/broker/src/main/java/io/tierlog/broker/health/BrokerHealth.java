@@ -4,14 +4,20 @@ import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.wire.BrokerCondition;
+import io.tierlog.metadata.wire.BrokerDelays;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,11 +47,17 @@ public final class BrokerHealth {
 
     private static final int REPLICA_CHECK_TICKS = 5;
 
+    /** The delay probes stop after this time without an append, unless the broker is demoted. */
+    private static final int IDLE_TICKS = 50;
+
     private final int brokerId;
     private final MetadataClient metadataClient;
     private final EventLoop loop;
     private final LoopWatchdog watchdog;
     private final PeerMonitor peers;
+    private final DelayProbes probes;
+    private final BooleanSupplier hasAppends;
+    private int idleTicks = IDLE_TICKS;
     private final Function<Boolean, CompletableFuture<Boolean>> replicaCheck;
     private @Nullable MetadataImage image;
     private int disconnectedTicks;
@@ -60,6 +72,7 @@ public final class BrokerHealth {
      * Creates the checks, which start with the first image.
      *
      * @param servingLoops the loops of the shards and of the client connections
+     * @param hasAppends returns whether a shard has appended a batch recently
      * @param replicaCheck takes whether the controller is lost, marks the replicas that are cut off from their ISR too, and
      *     returns whether there is any
      */
@@ -67,14 +80,27 @@ public final class BrokerHealth {
             NodeEnvironment environment,
             int brokerId,
             MetadataClient metadataClient,
+            Path dataDirectory,
             List<EventLoop> servingLoops,
+            BooleanSupplier hasAppends,
             Function<Boolean, CompletableFuture<Boolean>> replicaCheck) {
         this.brokerId = brokerId;
         this.metadataClient = metadataClient;
         this.loop = metadataClient.getEventLoop();
         this.watchdog = new LoopWatchdog(servingLoops);
-        this.peers = new PeerMonitor(environment.network(), loop, brokerId, metadataClient::isConnected);
+        this.peers = new PeerMonitor(
+                environment.network(), environment.clock(), loop, brokerId, metadataClient::isConnected);
         this.replicaCheck = replicaCheck;
+        this.probes = new DelayProbes(environment, dataDirectory);
+        this.hasAppends = hasAppends;
+        for (DemotionCause cause : DemotionCause.values()) {
+            environment
+                    .metrics()
+                    .registerGauge(
+                            "probe_delay_seconds{cause=\"" + cause.name().toLowerCase(Locale.ROOT) + "\"}",
+                            "The delays of the last second that the controller compares between brokers; 0 on an idle broker",
+                            () -> condition.delays().getDelayMs(cause) / 1e3);
+        }
         environment
                 .metrics()
                 .registerGauge(
@@ -149,7 +175,8 @@ public final class BrokerHealth {
         BrokerCondition previous = condition;
         condition = new BrokerCondition(
                 (int) Math.min(watchdog.onTick() * TICK_INTERVAL.toMillis(), Integer.MAX_VALUE),
-                peers.onTick(previous.unreachableBrokerIds()));
+                peers.onTick(previous.unreachableBrokerIds()),
+                measureDelays());
         if (!condition.equals(previous)) {
             metadataClient.reportCondition(condition);
         }
@@ -161,6 +188,21 @@ public final class BrokerHealth {
         ownPortUnreachable = peers.isOwnPortUnreachable();
         hasAnsweringPeer = peers.hasAnsweringPeer();
         updateIsolation();
+    }
+
+    private BrokerDelays measureDelays() {
+        BrokerRegistration registration = image == null ? null : image.getBroker(brokerId);
+        boolean wasProbing = idleTicks < IDLE_TICKS;
+        idleTicks = hasAppends.getAsBoolean() || (registration != null && registration.isDemoted())
+                ? 0
+                : Math.min(idleTicks + 1, IDLE_TICKS);
+        boolean probing = idleTicks < IDLE_TICKS;
+        if (probing != wasProbing) {
+            probes.setEnabled(probing);
+        }
+        return probing
+                ? new BrokerDelays(probes.getMedianSyncMs(), peers.computeMedianRoundTripMs(), probes.getPausedMs())
+                : BrokerDelays.NONE;
     }
 
     private void updateIsolation() {

@@ -2,6 +2,7 @@ package io.tierlog.broker.health;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
@@ -26,13 +27,15 @@ final class PeerMonitor {
     private static final Duration MAX_CONNECTION_DURATION = Duration.ofMinutes(1);
 
     private final Network network;
+    private final Clock clock;
     private final EventLoop loop;
     private final int brokerId;
     private final BooleanSupplier hasSession;
     private final Map<Integer, PeerProbe> probes = new TreeMap<>();
 
-    PeerMonitor(Network network, EventLoop loop, int brokerId, BooleanSupplier hasSession) {
+    PeerMonitor(Network network, Clock clock, EventLoop loop, int brokerId, BooleanSupplier hasSession) {
         this.network = network;
+        this.clock = clock;
         this.loop = loop;
         this.brokerId = brokerId;
         this.hasSession = hasSession;
@@ -51,7 +54,7 @@ final class PeerMonitor {
         });
         for (BrokerRegistration broker : brokers.values()) {
             if (broker.brokerId() != brokerId && broker.status() == BrokerRegistration.Status.ACTIVE) {
-                probes.computeIfAbsent(broker.brokerId(), _ -> new PeerProbe(network, loop, brokerId, broker));
+                probes.computeIfAbsent(broker.brokerId(), _ -> new PeerProbe(network, clock, loop, brokerId, broker));
             }
         }
     }
@@ -76,6 +79,15 @@ final class PeerMonitor {
 
     boolean hasAnsweringPeer() {
         return streamAnsweringPeers().findAny().isPresent();
+    }
+
+    /** Returns the lower median, which a slow minority of the peers does not raise, or 0 without peers. */
+    int computeMedianRoundTripMs() {
+        int[] roundTripsMs = streamAnsweringPeers()
+                .mapToInt(PeerProbe::getRoundTripMs)
+                .sorted()
+                .toArray();
+        return roundTripsMs.length == 0 ? 0 : roundTripsMs[(roundTripsMs.length - 1) / 2];
     }
 
     boolean hasPeerWithSession() {

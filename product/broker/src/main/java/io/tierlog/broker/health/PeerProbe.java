@@ -2,12 +2,15 @@ package io.tierlog.broker.health;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.replication.ShardReplication;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +28,25 @@ final class PeerProbe implements ConnectionHandler {
     private static final int TIMEOUT_TICKS = 15;
 
     private final Network network;
+    private final Clock clock;
     private final EventLoop loop;
     private final int ownBrokerId;
     private final BrokerRegistration peer;
+    /** The send times of the unanswered requests of the connection. */
+    private final ArrayDeque<Long> requestNanos = new ArrayDeque<>();
+
     private @Nullable Connection connection;
     private int tickCount;
     private int connectionTicks;
     private int silentTicks;
+    private int roundTripMs;
     private boolean answered;
     private boolean peerHasSession;
     private boolean peerReachesThisBroker;
 
-    PeerProbe(Network network, EventLoop loop, int ownBrokerId, BrokerRegistration peer) {
+    PeerProbe(Network network, Clock clock, EventLoop loop, int ownBrokerId, BrokerRegistration peer) {
         this.network = network;
+        this.clock = clock;
         this.loop = loop;
         this.ownBrokerId = ownBrokerId;
         this.peer = peer;
@@ -63,6 +72,10 @@ final class PeerProbe implements ConnectionHandler {
         return answered && !isUnreachable();
     }
 
+    int getRoundTripMs() {
+        return roundTripMs;
+    }
+
     boolean hasPeerSession() {
         return peerHasSession;
     }
@@ -82,6 +95,7 @@ final class PeerProbe implements ConnectionHandler {
                 connection = network.connect(
                         peer.replicationAddress(), ShardReplication.countServices(peer.shardCount()), loop, this);
             }
+            requestNanos.add(clock.getMonotonicNanos());
             connection.send(Unpooled.copyInt(ownBrokerId));
         }
     }
@@ -92,6 +106,9 @@ final class PeerProbe implements ConnectionHandler {
         if (response.readableBytes() == RESPONSE_BYTES && response.readInt() == peer.brokerId()) {
             silentTicks = 0;
             answered = true;
+            if (!requestNanos.isEmpty()) {
+                roundTripMs = (int) TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - requestNanos.remove());
+            }
             peerHasSession = response.readBoolean();
             peerReachesThisBroker = response.readBoolean();
         }
@@ -99,6 +116,7 @@ final class PeerProbe implements ConnectionHandler {
 
     @Override
     public void onClosed() {
+        requestNanos.clear();
         if (connection != null) {
             connection.close();
             connection = null;

@@ -155,7 +155,7 @@ class ClusterStatusTest {
                         controllerReachable ? ControllerStatus.State.ACTIVE : ControllerStatus.State.HALTED,
                         controllerReachable ? null : "its log is old",
                         null)),
-                List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status)),
+                List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status, null)),
                 List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions))));
         return ClusterStatus.joinDescriptions(
                 cluster,

@@ -3,6 +3,7 @@ package io.tierlog.metadata.decision;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
+import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.ReplicaDirectory;
@@ -10,6 +11,7 @@ import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.rpc.BrokerStart;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Registration and status changes of brokers. Only active brokers remain leaders or ISR members. */
 final class BrokerDecisions {
@@ -57,7 +59,8 @@ final class BrokerDecisions {
                 start.rack(),
                 start.shardCount(),
                 Status.ACTIVE,
-                previous != null && previous.drained())));
+                previous != null && previous.drained(),
+                null)));
 
         RestoreState restore = image.restoreState();
         ReplicaDirectory directory = new ReplicaDirectory(brokerId, start.directoryId());
@@ -100,6 +103,11 @@ final class BrokerDecisions {
         if (broker.drained() != drained) {
             entry.addRecord(new MetadataRecord.BrokerChanged(broker.withDrained(drained)));
         }
+    }
+
+    void setDemotion(int brokerId, @Nullable DemotionCause cause) {
+        entry.addRecord(
+                new MetadataRecord.BrokerChanged(entry.requireBroker(brokerId).withDemotionCause(cause)));
     }
 
     void unregisterBroker(int brokerId) {

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -34,12 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class Elections {
     /** Two eligible replicas include one that is not rolled back, if at most one is. */
     private static final int REQUIRED_REPORT_COUNT = 2;
-
-    /**
-     * A broker regains its partitions in this many steps, or one by one if it has fewer. A new JVM needs that time to
-     * compile the leader's code. See {@code journal/replay-rebuild.md}.
-     */
-    private static final int PREFERRED_LEADER_STEP_COUNT = 100;
 
     private final PendingEntry entry;
     private final CompletenessChecks checks;
@@ -126,35 +119,13 @@ final class Elections {
                     Errors.ELECTION_NOT_NEEDED,
                     "Broker %d already leads partition %s".formatted(preferredId, partitionId));
         }
-        if (!canElectPreferredLeader(state)) {
+        if (!canTakeOver(state, preferredId)) {
             throw new RequestException(
                     Errors.PREFERRED_LEADER_NOT_AVAILABLE,
-                    "The preferred leader %d of partition %s is not a responsive and reachable member of isr=%s"
+                    "The preferred leader %d of partition %s is demoted, or is not a responsive and reachable member of isr=%s"
                             .formatted(preferredId, partitionId, state.isr()));
         }
         moveLeadership(partitionId, partition, preferredId);
-    }
-
-    void restorePreferredLeaders(int maxCount) {
-        Map<Integer, Integer> preferredCounts = new HashMap<>();
-        Map<PartitionId, Partition> candidates = new LinkedHashMap<>();
-        entry.getImage().forEachPartition((partitionId, partition) -> {
-            PartitionState state = partition.state();
-            preferredCounts.merge(state.replicas().getFirst(), 1, Integer::sum);
-            if (canElectPreferredLeader(state) && state.isr().size() >= state.minIsrSize()) {
-                candidates.put(partitionId, partition);
-            }
-        });
-        Map<Integer, Integer> moveCounts = new HashMap<>();
-        int remainingCount = maxCount;
-        for (Map.Entry<PartitionId, Partition> candidate : candidates.entrySet()) {
-            int brokerId = candidate.getValue().state().replicas().getFirst();
-            int limit = Math.max(1, preferredCounts.getOrDefault(brokerId, 0) / PREFERRED_LEADER_STEP_COUNT);
-            if (remainingCount > 0 && moveCounts.merge(brokerId, 1, Integer::sum) <= limit) {
-                moveLeadership(candidate.getKey(), candidate.getValue(), brokerId);
-                remainingCount--;
-            }
-        }
     }
 
     void replaceUnreachableLeaders() {
@@ -319,12 +290,17 @@ final class Elections {
         }
     }
 
-    private boolean canElectPreferredLeader(PartitionState state) {
-        int preferredId = state.replicas().getFirst();
-        return state.leaderId() != preferredId
-                && state.isr().contains(preferredId)
-                && hasRecentHeartbeat(preferredId)
-                && countCutOffReplicas(state, preferredId) <= countCutOffReplicas(state, state.leaderId());
+    /** Returns whether {@code brokerId} may replace a leader that is still working. */
+    boolean canTakeOver(PartitionState state, int brokerId) {
+        return state.leaderId() != brokerId
+                && state.isr().contains(brokerId)
+                && hasRecentHeartbeat(brokerId)
+                && !isDemoted(brokerId)
+                && countCutOffReplicas(state, brokerId) <= countCutOffReplicas(state, state.leaderId());
+    }
+
+    boolean isDemoted(int brokerId) {
+        return entry.requireBroker(brokerId).isDemoted();
     }
 
     private void moveLeadership(PartitionId partitionId, Partition partition, int leaderId) {
@@ -340,12 +316,13 @@ final class Elections {
                 .count();
     }
 
-    /** Prefers a responsive candidate, then one that the most replicas can reach, then one that leads the fewest partitions. */
-    private int chooseLeader(PartitionState state, List<Integer> candidates) {
+    /** Prefers a responsive candidate, then one that the most replicas can reach, one that is not demoted, and the fewest leaderships. */
+    int chooseLeader(PartitionState state, List<Integer> candidates) {
         return Collections.min(
                 candidates,
                 Comparator.comparing((Integer brokerId) -> !hasRecentHeartbeat(brokerId))
                         .thenComparingLong(brokerId -> countCutOffReplicas(state, brokerId))
+                        .thenComparing(this::isDemoted)
                         .thenComparingInt(this::getLeaderCount));
     }
 
@@ -360,7 +337,7 @@ final class Elections {
         return leaderCounts.getOrDefault(brokerId, 0);
     }
 
-    private boolean hasRecentHeartbeat(int brokerId) {
+    boolean hasRecentHeartbeat(int brokerId) {
         return entry.getInputs().hasRecentHeartbeat().test(brokerId);
     }
 

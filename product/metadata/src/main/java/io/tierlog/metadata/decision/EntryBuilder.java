@@ -6,6 +6,7 @@ import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DeletionQueue;
+import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
@@ -17,7 +18,9 @@ import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides requests and controller operations, and collects their records for one entry of the metadata log. Each decision
@@ -144,9 +147,21 @@ public final class EntryBuilder {
         elections.replaceUnreachableLeaders();
     }
 
-    /** Returns up to {@code maxCount} partitions with a sufficient ISR to their preferred leaders, and to each broker at most a hundredth of its partitions or one. It scans all partitions. */
-    public void restorePreferredLeaders(int maxCount) {
-        elections.restorePreferredLeaders(maxCount);
+    /**
+     * Takes demoted brokers out of leaderships and ISRs, and returns up to {@code maxPreferenceMoves} partitions to their
+     * preferred leaders, to each broker at most a hundredth of its partitions or one. It scans all partitions.
+     *
+     * @param rates returns a partition's bytes per second
+     * @param allowsLoadMove whether one partition of an overloaded leader may move
+     * @return whether such a partition has moved
+     */
+    public boolean balanceLeaders(ToDoubleFunction<PartitionId> rates, int maxPreferenceMoves, boolean allowsLoadMove) {
+        return new LeaderBalancer(entry, elections, rates).moveLeaders(maxPreferenceMoves, allowsLoadMove);
+    }
+
+    /** Demotes a broker or, if {@code cause} is null, ends its demotion. {@link #balanceLeaders} moves its partitions. */
+    public void setBrokerDemotion(int brokerId, @Nullable DemotionCause cause) {
+        brokers.setDemotion(brokerId, cause);
     }
 
     /**

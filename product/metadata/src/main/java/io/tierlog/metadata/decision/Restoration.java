@@ -84,7 +84,8 @@ public final class Restoration {
                 broker.rack(),
                 broker.shardCount(),
                 BrokerRegistration.Status.FENCED,
-                broker.drained());
+                broker.drained(),
+                null);
     }
 
     private static Topic restoreTopic(Topic topic, int generation) {

@@ -236,9 +236,9 @@ class ElectionTest {
                 .filter(state -> state.leaderId() == state.replicas().getFirst())
                 .map(PartitionState::leaderId);
 
-        cluster.runOperation(entry -> entry.restorePreferredLeaders(8));
+        cluster.runOperation(entry -> entry.balanceLeaders(_ -> 0, 8, false));
         assertThat(listPreferredLeaders.get()).containsExactlyInAnyOrder(1, 1, 1, 2);
-        cluster.runOperation(entry -> entry.restorePreferredLeaders(2));
+        cluster.runOperation(entry -> entry.balanceLeaders(_ -> 0, 2, false));
         assertThat(listPreferredLeaders.get()).hasSize(6);
     }
 

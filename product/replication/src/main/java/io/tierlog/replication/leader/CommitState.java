@@ -142,7 +142,17 @@ final class CommitState {
         BrokerRegistration registration = brokers.apply(follower.getBrokerId());
         return registration != null
                 && registration.status() == BrokerRegistration.Status.ACTIVE
-                && registration.brokerEpoch() == link.getBrokerEpoch();
+                && registration.brokerEpoch() == link.getBrokerEpoch()
+                && (!registration.isDemoted() || needsDemotedFollower());
+    }
+
+    /** Returns whether the ISR, without its lagging members, is too small to do without demoted brokers. */
+    private boolean needsDemotedFollower() {
+        int memberCount = 1;
+        for (FollowerProgress follower : requiredFollowers) {
+            memberCount += follower.isLagging() ? 0 : 1;
+        }
+        return memberCount < Math.max(state.getMinIsrSizeForDemotion(), configuredMinIsrSize);
     }
 
     /** Makes the proposals set {@link PartitionState#fullyUploaded}, for as long as the log ends at {@code endOffset}. */

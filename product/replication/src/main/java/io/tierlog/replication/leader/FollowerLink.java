@@ -12,6 +12,9 @@ interface FollowerLink {
     /** Returns whether no frame has arrived from the follower recently. */
     boolean isSilent();
 
+    /** Returns whether the follower has reported a sync, of any partition of its stream, within the last two ticks. */
+    boolean isSyncing();
+
     /** Notes that the leader's log has entries that were not sent. */
     void offerEntries();
 

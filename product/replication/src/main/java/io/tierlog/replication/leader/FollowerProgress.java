@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
 final class FollowerProgress {
     /** A follower is lagging if it has not synced, within this time, what the leader had synced. */
     private static final int MAX_LAG_TICKS = 5;
+
+    /**
+     * Ticks in which a follower that is behind has synced batches of any partition count only after this many. Its removal would
+     * not lower the load that delays it, and would add a catch-up. The controller demotes a follower that is slow by itself.
+     */
+    private static final int MAX_BUSY_TICKS = 25;
     /** The extra time in which a follower receives the metadata of a new epoch. */
     private static final int SUBSCRIPTION_TICKS = 5;
     /** A follower that was removed for lag must keep up for this long before it joins an ISR of minimum size again. */
@@ -20,6 +26,7 @@ final class FollowerProgress {
     private long targetOffset;
     private long targetProbe;
     private int lagTicks = -SUBSCRIPTION_TICKS;
+    private int busyTicks;
     private int rejoinTicks;
     /** The number of consecutive ticks at which the follower had reached its targets. */
     private int keepUpTicks;
@@ -69,13 +76,17 @@ final class FollowerProgress {
     void measureLag(long leaderSyncedOffset, long pendingProbe) {
         if (link != null && syncedOffset >= targetOffset && getConfirmedProbe() >= targetProbe) {
             keepUpTicks++;
-            lagTicks = 0;
+            resetLag();
             targetOffset = leaderSyncedOffset;
             targetProbe = pendingProbe;
             rejoinTicks = Math.max(rejoinTicks - 1, 0);
         } else {
             keepUpTicks = 0;
-            lagTicks++;
+            if (link != null && link.isSyncing() && busyTicks < MAX_BUSY_TICKS) {
+                busyTicks++;
+            } else {
+                lagTicks++;
+            }
             targetProbe = Math.min(targetProbe, pendingProbe);
         }
     }
@@ -112,6 +123,7 @@ final class FollowerProgress {
 
     /** Discards the lag that the follower had while it was outside the ISR. */
     void resetLag() {
+        busyTicks = 0;
         lagTicks = 0;
     }
 }

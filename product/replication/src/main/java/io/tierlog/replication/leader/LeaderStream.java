@@ -37,6 +37,7 @@ final class LeaderStream implements ConnectionHandler {
     private static final int MAX_SUBSCRIPTIONS = 1_000_000;
     private static final int KEEPALIVE_TICKS = 10;
     private static final int SILENT_TICKS = 7;
+    private static final int SYNCING_TICKS = 2;
     private static final int TIMEOUT_TICKS = 100;
     /** A high watermark waits this long for a frame with batches, since only reads from followers depend on it. */
     private static final Duration HIGH_WATERMARK_DELAY = Duration.ofMillis(5);
@@ -89,6 +90,7 @@ final class LeaderStream implements ConnectionHandler {
     private int diskReadCount;
     private int ticksSinceReceive;
     private int ticksSinceSend;
+    private long ticksSinceProgress = SYNCING_TICKS + 1;
     private boolean probeRequested;
     private boolean highWatermarkTimerSet;
     private boolean catchUpTimerSet;
@@ -132,6 +134,10 @@ final class LeaderStream implements ConnectionHandler {
         return closed;
     }
 
+    boolean isSyncing() {
+        return ticksSinceProgress <= SYNCING_TICKS;
+    }
+
     boolean isSilent() {
         return ticksSinceReceive >= SILENT_TICKS;
     }
@@ -158,6 +164,7 @@ final class LeaderStream implements ConnectionHandler {
     }
 
     void onTick() {
+        ticksSinceProgress++;
         if (++ticksSinceReceive >= TIMEOUT_TICKS) {
             closeStream();
         } else if (++ticksSinceSend >= KEEPALIVE_TICKS) {
@@ -346,6 +353,7 @@ final class LeaderStream implements ConnectionHandler {
                 Subscription subscription = subscriptions.get(received.readInt());
                 LogPosition position = PullProtocol.readPosition(received);
                 if (subscription != null) {
+                    ticksSinceProgress = 0;
                     subscription.onProgress(position);
                 }
             }

@@ -96,6 +96,11 @@ final class Subscription implements FollowerLink {
     }
 
     @Override
+    public boolean isSyncing() {
+        return stream.isSyncing();
+    }
+
+    @Override
     public void requestProbe() {
         stream.requestProbe(leader);
     }

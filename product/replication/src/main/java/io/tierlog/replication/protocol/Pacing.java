@@ -13,6 +13,7 @@ public final class Pacing {
     private static final long MAX_FETCH_INTERVAL_NANOS = 4_000_000;
 
     private int batchCount;
+    private volatile boolean recentAppends;
     private volatile double loadFraction;
 
     /** Counts one append of a leader or a follower. */
@@ -23,7 +24,13 @@ public final class Pacing {
     public void onTick() {
         loadFraction = Math.clamp(
                 (double) (batchCount - IDLE_BATCHES_PER_TICK) / (BUSY_BATCHES_PER_TICK - IDLE_BATCHES_PER_TICK), 0, 1);
+        recentAppends = batchCount > 0;
         batchCount = 0;
+    }
+
+    /** Returns whether the last tick had an append. Callable from any thread. */
+    public boolean hasRecentAppends() {
+        return recentAppends;
     }
 
     public long getReplicationIntervalNanos() {

@@ -7,6 +7,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.PartitionState;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ class CommitStateTest {
     private final Map<Integer, BrokerRegistration.Status> statuses = new HashMap<>();
     private CommitState commitState;
     private int partitionEpoch;
+    private int demotedBrokerId = -1;
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
@@ -256,7 +258,8 @@ class CommitStateTest {
                 null,
                 1,
                 statuses.getOrDefault(brokerId, BrokerRegistration.Status.ACTIVE),
-                false);
+                false,
+                brokerId == demotedBrokerId ? DemotionCause.SLOW_DISK : null);
     }
 
     private PartitionState createState(String isr, boolean fullyUploaded, int leaderEpoch) {
@@ -282,6 +285,12 @@ class CommitStateTest {
     private static final class FakeLink implements FollowerLink {
         long brokerEpoch = BROKER_EPOCH;
         long answeredProbe;
+        boolean syncing;
+
+        @Override
+        public boolean isSyncing() {
+            return syncing;
+        }
 
         @Override
         public long getBrokerEpoch() {

@@ -4,6 +4,7 @@ import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DemotionCause;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,11 @@ public record ClusterDescription(
 
     /** One broker; {@code address} is its Kafka listener. */
     public record BrokerEntry(
-            int brokerId, Endpoint address, @Nullable String rack, BrokerRegistration.Status status) {}
+            int brokerId,
+            Endpoint address,
+            @Nullable String rack,
+            BrokerRegistration.Status status,
+            @Nullable DemotionCause demotionCause) {}
 
     /** One topic with its partitions in index order. */
     public record TopicEntry(String name, UUID topicId, boolean internal, List<PartitionEntry> partitions) {}

@@ -32,7 +32,11 @@ final class ClusterDescriptions {
                 controllers,
                 image.brokers().values().stream()
                         .map(broker -> new ClusterDescription.BrokerEntry(
-                                broker.brokerId(), broker.clientAddress(), broker.rack(), broker.status()))
+                                broker.brokerId(),
+                                broker.clientAddress(),
+                                broker.rack(),
+                                broker.status(),
+                                broker.demotionCause()))
                         .toList(),
                 image.topics().values().stream()
                         .sorted(Comparator.comparing(Topic::name))

@@ -8,6 +8,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.CoordinatorMetrics;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.PartitionHealth;
 import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.BrokerDescription;
@@ -48,6 +49,7 @@ public record ClusterStatus(
             String address,
             @Nullable String rack,
             BrokerRegistration.Status status,
+            @Nullable DemotionCause demotionCause,
             @Nullable Usage usage) {}
 
     /**
@@ -127,6 +129,7 @@ public record ClusterStatus(
                             entry.address().toString(),
                             entry.rack(),
                             entry.status(),
+                            entry.demotionCause(),
                             description == null ? null : summarizeUsage(description));
                 })
                 .toList();

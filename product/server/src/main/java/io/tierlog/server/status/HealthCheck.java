@@ -3,6 +3,7 @@ package io.tierlog.server.status;
 import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.Units;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.PartitionHealth;
 import io.tierlog.server.operator.ClusterDescription;
@@ -146,12 +147,27 @@ final class HealthCheck {
                     "Check its process and its log, and start it again" + describeDiskAdvice(broker.brokerId())));
             return;
         }
+        checkDemotion(name, broker.demotionCause());
         checkDamagedObjects(name, usage.tiering());
         checkDiskPressure(name, usage.tiering());
         checkStore(name, usage.tiering());
         checkUploadLag(name, usage);
         checkDamagedSegments(name, usage);
         checkGroupCapacity(name, usage);
+    }
+
+    private void checkDemotion(String name, @Nullable DemotionCause cause) {
+        if (cause != null) {
+            String reason = switch (cause) {
+                case SLOW_DISK -> "its disk syncs far more slowly than those of its peers";
+                case SLOW_NETWORK -> "its round trips are far longer than those of its peers";
+                case PAUSES -> "its process pauses repeatedly";
+            };
+            problems.add(
+                    new Problem(
+                            name + " is demoted, because " + reason,
+                            "Check or replace its machine. It leads and is in an ISR only where it is needed, and returns by itself when its probes are normal."));
+        }
     }
 
     private void checkDamagedObjects(String name, TieringStatus tiering) {

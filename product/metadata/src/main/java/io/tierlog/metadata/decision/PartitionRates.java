@@ -1,0 +1,86 @@
+package io.tierlog.metadata.decision;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.RemoteSegment;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The active controller's moving average of each partition's ingest, in bytes per second. It is derived from the committed
+ * offsets and the record size of the last uploaded segment, so brokers measure nothing for it. Owned by one thread.
+ */
+public final class PartitionRates {
+    private static final long SAMPLE_INTERVAL_MS = 5_000;
+    private static final double AVERAGING_MS = 30_000;
+
+    /** The record size of a partition that has uploaded nothing yet. */
+    private static final double ASSUMED_RECORD_BYTES = 1_000;
+
+    private record Sample(int leaderEpoch, long endOffset, double recordBytes, double recordsPerSecond) {}
+
+    private Map<PartitionId, Sample> samples = Map.of();
+    private Map<Integer, Double> brokerTraffic = Map.of();
+    private long sampleTimeMs;
+
+    /** Takes a sample if one is due at the cluster time of {@code image}. */
+    public void sampleImage(MetadataImage image) {
+        long elapsedMs = image.clusterTimeMs() - sampleTimeMs;
+        if (elapsedMs < SAMPLE_INTERVAL_MS) {
+            return;
+        }
+        sampleTimeMs = image.clusterTimeMs();
+        Map<PartitionId, Sample> newSamples = new LinkedHashMap<>();
+        image.forEachPartition((partitionId, partition) -> newSamples.put(
+                partitionId,
+                computeSample(
+                        partitionId,
+                        partition,
+                        image.getCommittedLog(partitionId).endOffset(),
+                        elapsedMs)));
+        samples = newSamples;
+        Map<Integer, Double> traffic = new HashMap<>();
+        image.forEachPartition((partitionId, partition) -> {
+            List<Integer> replicas = partition.state().replicas();
+            for (int brokerId : replicas) {
+                int transferCount = brokerId == partition.state().leaderId() ? replicas.size() + 1 : 1;
+                traffic.merge(brokerId, transferCount * getBytesPerSecond(partitionId), Double::sum);
+            }
+        });
+        brokerTraffic = traffic;
+    }
+
+    public double getBytesPerSecond(PartitionId partitionId) {
+        Sample sample = samples.get(partitionId);
+        return sample == null ? 0 : sample.recordsPerSecond() * sample.recordBytes();
+    }
+
+    /** Returns the bytes per second that the broker received and sent at the last sample, assuming one consumer. */
+    public double getBrokerTraffic(int brokerId) {
+        return brokerTraffic.getOrDefault(brokerId, 0.0);
+    }
+
+    private Sample computeSample(PartitionId partitionId, Partition partition, long committedOffset, long elapsedMs) {
+        Sample previous = samples.get(partitionId);
+        int leaderEpoch = partition.state().leaderEpoch();
+        long endOffset = Math.max(committedOffset, partition.remoteLog().endOffset());
+        double rate = previous == null ? 0 : previous.recordsPerSecond();
+        // A recovery skips offsets, without a writable leader or together with an election.
+        if (previous != null
+                && previous.leaderEpoch() == leaderEpoch
+                && partition.state().hasWritableLeader()) {
+            double currentRate = Math.max(0, endOffset - previous.endOffset()) * 1000.0 / elapsedMs;
+            rate += (currentRate - rate) * Math.min(1, elapsedMs / AVERAGING_MS);
+        }
+        double recordBytes = previous == null ? ASSUMED_RECORD_BYTES : previous.recordBytes();
+        List<RemoteSegment> segments = partition.remoteLog().segments();
+        if (!segments.isEmpty() && !segments.getLast().isCompacted()) {
+            RemoteSegment segment = segments.getLast();
+            recordBytes = (double) segment.sizeBytes() / Math.max(1, segment.endOffset() - segment.startOffset());
+        }
+        return new Sample(leaderEpoch, endOffset, recordBytes, rate);
+    }
+}
