@@ -5,10 +5,14 @@ import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.broker.fetch.ReadClient;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.write.AppendCallback;
+import io.tierlog.broker.write.PartitionTransactions;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.coordinator.TransactionService;
+import io.tierlog.coordinator.participant.TransactionRequest;
+import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.tiering.OffsetLocation;
@@ -16,6 +20,8 @@ import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the protocol layer calls. There is one per shard, and it is called on that shard's event loop, for any partition:
@@ -40,13 +46,35 @@ public interface LogService {
      * @return completes on this shard, usually within the call, when the batch has its position in the partition's order. A
      *     later batch can overtake a compressed one until then
      */
+    default CompletableFuture<Void> appendBatch(
+            PartitionId partitionId,
+            int leaderEpoch,
+            ByteBuf records,
+            boolean waitForIsr,
+            int timeoutMs,
+            AppendCallback callback) {
+        return appendBatch(partitionId, leaderEpoch, records, waitForIsr, timeoutMs, null, callback);
+    }
+
+    /** Like the other form, for a request with a transactional id if {@code transaction} is not null. */
     CompletableFuture<Void> appendBatch(
             PartitionId partitionId,
             int leaderEpoch,
             ByteBuf records,
             boolean waitForIsr,
             int timeoutMs,
+            @Nullable TransactionalWrite transaction,
             AppendCallback callback);
+
+    /** Makes {@code service} answer the transaction requests that the whole broker receives for the offsets topic. */
+    void setTransactionService(TransactionService service);
+
+    /** Sends {@code request} to the leader of its partition. Not available on a connection loop. */
+    CompletableFuture<TransactionRequest.Response> sendTransactionRequest(TransactionRequest request);
+
+    /** Runs {@code operation} on the shard of a partition that this broker leads. */
+    <T> CompletableFuture<T> accessTransactions(
+            PartitionId partitionId, Function<PartitionTransactions, CompletableFuture<T>> operation);
 
     ReadSession openReadSession(ReadClient client);
 
@@ -59,7 +87,14 @@ public interface LogService {
      * Answers ListOffsets; {@code timestamp} is a time or one of the protocol's negative constants. The latest offset
      * proves that {@code leaderEpoch} was still current after the call.
      */
-    CompletableFuture<ListedOffset> listOffset(PartitionId partitionId, int leaderEpoch, long timestamp, int timeoutMs);
+    default CompletableFuture<ListedOffset> listOffset(
+            PartitionId partitionId, int leaderEpoch, long timestamp, int timeoutMs) {
+        return listOffset(partitionId, leaderEpoch, timestamp, false, timeoutMs);
+    }
+
+    /** With {@code readCommitted}, the partition ends at its last stable offset. */
+    CompletableFuture<ListedOffset> listOffset(
+            PartitionId partitionId, int leaderEpoch, long timestamp, boolean readCommitted, int timeoutMs);
 
     /** Answers OffsetForLeaderEpoch with the highest epoch up to {@code requestedEpoch} and its end offset. */
     CompletableFuture<LogPosition> findEpochEnd(PartitionId partitionId, int leaderEpoch, int requestedEpoch);

@@ -4,6 +4,7 @@ import io.tierlog.broker.partition.ReadablePartition;
 import io.tierlog.broker.partition.RemoteOnlyPartition;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.partition.TieredPartition;
+import io.tierlog.broker.transaction.TransactionRouter;
 import io.tierlog.broker.write.AppendQueue;
 import io.tierlog.broker.write.PartitionWriter;
 import io.tierlog.common.io.Clock;
@@ -28,6 +29,7 @@ final class Replica implements PartitionReplication.Listener {
     private final Clock clock;
     private final EventLoop loop;
     private final AppendQueue appendQueue;
+    private final TransactionRouter transactionRouter;
     private final LocalLog log;
     private final PartitionTiering tiering;
     private final PartitionReplication replication;
@@ -39,6 +41,7 @@ final class Replica implements PartitionReplication.Listener {
             NodeEnvironment environment,
             EventLoop loop,
             AppendQueue appendQueue,
+            TransactionRouter transactionRouter,
             ShardReplication shardReplication,
             PartitionTiering tiering,
             LocalLog log,
@@ -49,6 +52,7 @@ final class Replica implements PartitionReplication.Listener {
         this.clock = environment.clock();
         this.loop = loop;
         this.appendQueue = appendQueue;
+        this.transactionRouter = transactionRouter;
         this.log = log;
         this.tiering = tiering;
         this.replication = shardReplication.openLog(log, topic, partition, this);
@@ -143,7 +147,7 @@ final class Replica implements PartitionReplication.Listener {
 
     @Override
     public void onLeadershipStarted(PartitionLeader leader) {
-        writer = new PartitionWriter(clock, loop, served, log, tiering, leader, appendQueue);
+        writer = new PartitionWriter(clock, loop, served, log, tiering, leader, transactionRouter, appendQueue);
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
     }

@@ -13,6 +13,7 @@ import io.tierlog.broker.routing.ShardLink;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.broker.write.AppendOperation;
 import io.tierlog.broker.write.AppendQueue;
+import io.tierlog.broker.write.PartitionTransactions;
 import io.tierlog.broker.write.ValidationLane;
 import io.tierlog.broker.write.ValidationScheduler;
 import io.tierlog.common.LogPosition;
@@ -20,6 +21,9 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.coordinator.TransactionService;
+import io.tierlog.coordinator.participant.TransactionRequest;
+import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
@@ -32,6 +36,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +117,7 @@ final class RoutingLogService implements LogService {
             ByteBuf records,
             boolean waitForIsr,
             int timeoutMs,
+            @Nullable TransactionalWrite transaction,
             AppendCallback callback) {
         Topic topic = getImage().getTopic(partitionId.topicId());
         if (topic == null) {
@@ -129,8 +135,27 @@ final class RoutingLogService implements LogService {
                         waitForIsr,
                         topic.config().useLogAppendTime(),
                         timeoutMs,
+                        transaction,
                         callback),
                 topic.config());
+    }
+
+    @Override
+    public void setTransactionService(TransactionService service) {
+        shards.forEach(owner -> owner.getLocalTransactionRequests().setCoordinator(service, shards));
+    }
+
+    @Override
+    public CompletableFuture<TransactionRequest.Response> sendTransactionRequest(TransactionRequest request) {
+        return shard.getTransactionRouter().sendRequest(request);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> accessTransactions(
+            PartitionId partitionId, Function<PartitionTransactions, CompletableFuture<T>> operation) {
+        Shard owner = getOwner(partitionId);
+        return owner.callOnShard(() ->
+                operation.apply(owner.getReplica(partitionId).requireWriter(-1).getTransactions()));
     }
 
     @Override
@@ -146,12 +171,12 @@ final class RoutingLogService implements LogService {
 
     @Override
     public CompletableFuture<ListedOffset> listOffset(
-            PartitionId partitionId, int leaderEpoch, long timestamp, int timeoutMs) {
+            PartitionId partitionId, int leaderEpoch, long timestamp, boolean readCommitted, int timeoutMs) {
         return runLeaderRequest(
                 partitionId,
                 leaderEpoch,
                 timeoutMs,
-                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(request, timestamp));
+                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(request, timestamp, readCommitted));
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tierlog.broker.fetch.FetchMemory;
 import io.tierlog.broker.fetch.ShardReads;
 import io.tierlog.broker.partition.PartitionLookup;
 import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.broker.transaction.TransactionRouter;
 import io.tierlog.broker.write.AppendQueue;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -51,6 +52,8 @@ final class Shard implements PartitionLookup {
     private final ShardReplication replication;
     private final AppendQueue appendQueue;
     private final ShardReads reads;
+    private final LocalTransactionRequests localTransactionRequests;
+    private final TransactionRouter transactionRouter;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
 
     /** New partitions whose replicas are opened in intervals, or by their first request. Opening thousands would stall the shard. */
@@ -76,6 +79,10 @@ final class Shard implements PartitionLookup {
         this.logStore = logStore;
         this.tiering = tiering;
         this.replication = replication;
+        this.localTransactionRequests = new LocalTransactionRequests(this::getImage);
+        this.transactionRouter =
+                new TransactionRouter(brokerId, environment, loop, this::getImage, localTransactionRequests, logStore);
+        replication.setTransactionAcceptor(transactionRouter::acceptConnection);
         this.appendQueue = new AppendQueue(
                 logStore,
                 replication.getDiskBudget(),
@@ -98,6 +105,14 @@ final class Shard implements PartitionLookup {
 
     AppendQueue getAppendQueue() {
         return appendQueue;
+    }
+
+    LocalTransactionRequests getLocalTransactionRequests() {
+        return localTransactionRequests;
+    }
+
+    TransactionRouter getTransactionRouter() {
+        return transactionRouter;
     }
 
     ShardReads getReads() {
@@ -254,6 +269,7 @@ final class Shard implements PartitionLookup {
                 environment,
                 loop,
                 appendQueue,
+                transactionRouter,
                 replication,
                 tiering.openTieredLog(log, replication.getPeerReads()::readBatches),
                 log,

@@ -2,6 +2,7 @@ package io.tierlog.coordinator;
 
 import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.transaction.TransactionConfig;
 import java.time.Duration;
 
 /**
@@ -16,7 +17,28 @@ public record CoordinatorConfig(
         GroupCheckpointer.Policy checkpoints,
         int maxFragmentBytes,
         int maxPendingRequestCount,
-        long maxBrokerStateBytes) {
+        long maxBrokerStateBytes,
+        TransactionConfig transactions) {
+    /** Creates settings with the default limits of transactions. */
+    public CoordinatorConfig(
+            GroupConfig groups,
+            GroupCheckpointer.Policy checkpoints,
+            int maxFragmentBytes,
+            int maxPendingRequestCount,
+            long maxBrokerStateBytes) {
+        this(
+                groups,
+                checkpoints,
+                maxFragmentBytes,
+                maxPendingRequestCount,
+                maxBrokerStateBytes,
+                TransactionConfig.createDefault(Duration.ofMinutes(15)));
+    }
+
+    public CoordinatorConfig withTransactions(TransactionConfig newTransactions) {
+        return new CoordinatorConfig(
+                groups, checkpoints, maxFragmentBytes, maxPendingRequestCount, maxBrokerStateBytes, newTransactions);
+    }
 
     public static CoordinatorConfig createDefault(Duration offsetRetention, long maxBrokerStateBytes) {
         return new CoordinatorConfig(

@@ -9,12 +9,15 @@ import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.state.AdminRequests;
 import io.tierlog.coordinator.state.MembershipRequests;
+import io.tierlog.coordinator.state.OffsetRequests;
+import io.tierlog.coordinator.transaction.TransactionMetrics;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
@@ -64,6 +67,7 @@ public final class GroupCoordinator {
         CoordinatorMetrics metrics = new CoordinatorMetrics(environment.metrics());
         StateBudget budget = new StateBudget(config.maxBrokerStateBytes(), metrics::recordCapacityRefusal);
         metrics.addBudget(budget);
+        TransactionMetrics transactionMetrics = TransactionMetrics.create(environment.metrics());
         Worker patternWorker = environment.threads().createWorker("group-pattern", 1, Threads.Priority.BACKGROUND);
         Worker encoder = environment.threads().createWorker("group-encoder", 1, Threads.Priority.LIVE);
         for (CoordinatorHost shard : shards) {
@@ -86,6 +90,7 @@ public final class GroupCoordinator {
                                     patternWorker,
                                     encoder,
                                     metrics,
+                                    transactionMetrics,
                                     failureHandler)));
             coordinator.shardCoordinators.add(shardCoordinator);
             Runnable imageListener = () -> coordinator.applyImage(shard.getImage(), shardCoordinator);
@@ -140,14 +145,20 @@ public final class GroupCoordinator {
     public CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request) {
         return submitRequest(
                 request.groupId(),
-                GroupOperation.createWrite(groups -> groups.offsets().commitOffsets(request)));
+                GroupOperation.createWrite(groups -> groups.offsets().commitOffsets(request, null)));
     }
 
     public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchOffsets(
             OffsetFetchRequestData.OffsetFetchRequestGroup request) {
+        return fetchOffsets(request, false);
+    }
+
+    /** See {@link OffsetRequests#fetchOffsets}. */
+    public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchOffsets(
+            OffsetFetchRequestData.OffsetFetchRequestGroup request, boolean requireStable) {
         return submitRequest(
                 request.groupId(),
-                GroupOperation.createRead(groups -> groups.offsets().fetchOffsets(request)));
+                GroupOperation.createRead(groups -> groups.offsets().fetchOffsets(request, requireStable)));
     }
 
     public CompletableFuture<List<OffsetDeleteResponseTopic>> deleteOffsets(
@@ -174,16 +185,22 @@ public final class GroupCoordinator {
 
     /** Lists the groups of the partitions that this broker leads. It fails with a retriable error rather than omit any. */
     public CompletableFuture<List<ListedGroup>> listGroups() {
+        return readAllPartitions(groups -> AdminRequests.listGroups(groups.table()));
+    }
+
+    public TransactionService getTransactions() {
+        return new TransactionService(this);
+    }
+
+    <T> CompletableFuture<List<T>> readAllPartitions(Function<LoadedGroups, List<T>> read) {
         Topic topic = offsetsTopic;
-        CompletableFuture<List<ListedGroup>> result = CompletableFuture.completedFuture(List.of());
+        CompletableFuture<List<T>> result = CompletableFuture.completedFuture(List.of());
         for (int index = 0; topic != null && index < topic.partitions().size(); index++) {
             int leaderId = topic.partitions().get(index).state().leaderId();
             // No other broker lists the groups of a partition without a leader either.
             if (leaderId == brokerId || leaderId == PartitionState.NO_LEADER) {
                 result = result.thenCombine(
-                        submitRequest(
-                                new PartitionId(topic.topicId(), index),
-                                GroupOperation.createRead(groups -> AdminRequests.listGroups(groups.table()))),
+                        submitRequest(new PartitionId(topic.topicId(), index), GroupOperation.createRead(read)),
                         (first, second) ->
                                 Stream.concat(first.stream(), second.stream()).toList());
             }
@@ -208,7 +225,7 @@ public final class GroupCoordinator {
         }
     }
 
-    private <T> CompletableFuture<T> submitRequest(String groupId, GroupOperation<T> operation) {
+    <T> CompletableFuture<T> submitRequest(String groupId, GroupOperation<T> operation) {
         Topic topic = offsetsTopic;
         try {
             if (topic == null) {
@@ -221,7 +238,7 @@ public final class GroupCoordinator {
         }
     }
 
-    private <T> CompletableFuture<T> submitRequest(PartitionId partitionId, GroupOperation<T> operation) {
+    <T> CompletableFuture<T> submitRequest(PartitionId partitionId, GroupOperation<T> operation) {
         return shardCoordinators
                 .get(partitionId.getShardIndex(shardCoordinators.size()))
                 .submitRequest(partitionId, operation);

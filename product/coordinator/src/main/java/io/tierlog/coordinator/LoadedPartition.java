@@ -14,13 +14,19 @@ import io.tierlog.coordinator.log.LogChannel;
 import io.tierlog.coordinator.log.LogLoader;
 import io.tierlog.coordinator.log.LogWriter;
 import io.tierlog.coordinator.log.OffsetsLog;
+import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
 import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.MemberIds;
 import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.participant.TransactionParticipant;
 import io.tierlog.coordinator.state.GroupTable;
 import io.tierlog.coordinator.state.OffsetRequests;
+import io.tierlog.coordinator.state.StagedOffsets;
+import io.tierlog.coordinator.transaction.TransactionCoordinator;
+import io.tierlog.coordinator.transaction.TransactionMetrics;
+import io.tierlog.coordinator.transaction.TransactionTable;
 import io.tierlog.metadata.MetadataImage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -28,7 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +58,7 @@ final class LoadedPartition {
     private final StateBudget budget;
     private final LoadedGroups groups;
     private final GroupTable table;
+    private final StagedOffsets stagedOffsets;
     private final Deadline maintenance;
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
     private long nextRequestId;
@@ -66,6 +75,7 @@ final class LoadedPartition {
             Worker patternWorker,
             Worker encoder,
             CoordinatorMetrics metrics,
+            TransactionMetrics transactionMetrics,
             Consumer<Throwable> failureHandler) {
         this.config = config;
         this.clock = environment.clock();
@@ -98,8 +108,23 @@ final class LoadedPartition {
                         imageSupplier,
                         recordWriter,
                         groupId));
-        this.groups =
-                new LoadedGroups(table, new OffsetRequests(table, groupConfig, budget, imageSupplier, recordWriter));
+        StateLog log = new StateLog(channel, writer, confirmer);
+        TransactionTable transactionalIds = new TransactionTable(log, budget, clock);
+        this.stagedOffsets = new StagedOffsets(table, log, budget, imageSupplier);
+        this.groups = new LoadedGroups(
+                table,
+                new OffsetRequests(table, stagedOffsets, groupConfig, budget, imageSupplier, recordWriter),
+                transactionalIds,
+                new TransactionCoordinator(
+                        environment,
+                        config.transactions(),
+                        shard,
+                        log,
+                        transactionalIds,
+                        deadlines,
+                        transactionMetrics),
+                new TransactionParticipant(leadership.partitionId(), loop, stagedOffsets, imageSupplier, shard),
+                log);
         this.maintenance = deadlines.createDeadline(this::runMaintenance);
     }
 
@@ -109,9 +134,12 @@ final class LoadedPartition {
      * @param followsUnknownAppend whether an append of this leader epoch may still be above the high watermark
      */
     void loadGroups(boolean followsUnknownAppend, Runnable onLoaded) {
-        LogLoader loader = new LogLoader(channel, table::replayRecord, loadedBytes -> {
-            checkpointer = new GroupCheckpointer(channel, writer, clock, config.checkpoints(), table, loadedBytes);
+        LogLoader loader = new LogLoader(channel, this::replayRecord, loadedBytes -> {
+            checkpointer = new GroupCheckpointer(
+                    channel, writer, clock, config.checkpoints(), this::listStateWriters, loadedBytes);
             table.resumeGroups();
+            groups.transactions().resumeTransactions();
+            groups.participant().resumeTransactions();
             maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());
             onLoaded.run();
         });
@@ -172,11 +200,30 @@ final class LoadedPartition {
     void close(RequestException refusal) {
         channel.close();
         deadlines.cancelAll();
+        groups.participant().close(refusal);
         budget.releaseAllBytes();
         metrics.removeBudget(budget);
         List<CompletableFuture<?>> responses = List.copyOf(pendingResponses.values());
         pendingResponses.clear();
         responses.forEach(response -> response.completeExceptionally(refusal));
+    }
+
+    private void replayRecord(GroupRecord record) {
+        switch (record) {
+            case GroupRecord.GroupChange change -> table.replayRecord(change);
+            case GroupRecord.TransactionRecord change ->
+                groups.transactionalIds().replayRecord(change);
+            case GroupRecord.StagingRecord change -> stagedOffsets.applyRecord(change);
+        }
+    }
+
+    private List<IntSupplier> listStateWriters() {
+        return Stream.of(
+                        table.listStateWriters(),
+                        groups.transactionalIds().listStateWriters(),
+                        stagedOffsets.listStateWriters())
+                .flatMap(List::stream)
+                .toList();
     }
 
     private void onEntryCommitted() {
@@ -188,6 +235,7 @@ final class LoadedPartition {
     private void runMaintenance() {
         maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());
         table.deleteExpiredGroups();
+        groups.transactions().expireIds();
         onImageChanged();
     }
 }

@@ -8,6 +8,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
@@ -15,6 +16,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -380,5 +382,20 @@ final class FakeBroker implements CoordinatorHost {
                 256,
                 1_000,
                 192 << 20);
+    }
+
+    @Override
+    public CompletableFuture<?> awaitUpload(Leadership leadership) {
+        throw new AssertionError("Groups do not wait for uploads");
+    }
+
+    @Override
+    public CompletableFuture<ControllerRequest.ProducerIdBlock> allocateProducerIds() {
+        throw new AssertionError("Groups need no producer ids");
+    }
+
+    @Override
+    public CompletableFuture<TransactionRequest.Response> sendRequest(TransactionRequest request) {
+        throw new AssertionError("Groups send no " + request);
     }
 }

@@ -123,6 +123,12 @@ public record RemoteLog(
         return gaps.stream().filter(gap -> gap.endOffset() > supersededOffset).toList();
     }
 
+    /** Returns the end of the last of {@link #listLostRanges}, or 0. */
+    public long findLostEndOffset() {
+        return gaps.isEmpty() || gaps.getLast().endOffset() <= supersededOffset
+                ? 0
+                : gaps.getLast().endOffset();
+    }
     /** Returns the position of a log that ends where this chain ends. */
     public LogPosition getEndPosition() {
         return new LogPosition(

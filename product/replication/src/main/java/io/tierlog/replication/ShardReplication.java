@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of one shard and its streams to other brokers. Owned by the shard's event loop. */
@@ -46,6 +48,7 @@ public final class ShardReplication {
     private final RetainedCopies retainedCopies;
     private final UnassignedLogs unassignedLogs;
     private final Map<PartitionId, PartitionReplication> replicas = new HashMap<>();
+    private @Nullable Function<Connection, ConnectionHandler> transactionAcceptor;
 
     /**
      * Creates the replication of the shard that {@code loop} runs.
@@ -87,17 +90,29 @@ public final class ShardReplication {
         this.followers = new ShardFollowers(environment, loop, cluster, logStore, pacing, codec, diskBudget);
     }
 
-    /** Returns the services of the replication listener: the pull services of all shards, then their repair services. */
+    /** Returns the services of the replication listener: the pull services of all shards, then their repair and transaction services. */
     public static List<Network.Service> createServices(List<ShardReplication> shards) {
         List<Network.Service> services = new ArrayList<>();
         shards.forEach(shard -> services.add(new Network.Service(shard.loop, shard.leaders::acceptStream)));
         shards.forEach(shard -> services.add(new Network.Service(shard.loop, shard::acceptRepair)));
+        shards.forEach(shard ->
+                services.add(new Network.Service(shard.loop, Objects.requireNonNull(shard.transactionAcceptor))));
         return services;
     }
 
     /** Returns the size of the result of {@link #createServices}. */
     public static int countServices(int shardCount) {
+        return 3 * shardCount;
+    }
+
+    /** Returns the index of the transaction service of shard 0. */
+    public static int getTransactionServiceIndex(int shardCount) {
         return 2 * shardCount;
+    }
+
+    /** Sets the handler of other brokers' transaction requests, before {@link #createServices}. */
+    public void setTransactionAcceptor(Function<Connection, ConnectionHandler> acceptor) {
+        transactionAcceptor = acceptor;
     }
 
     /** Passes each new image, before the changes of single partitions. */

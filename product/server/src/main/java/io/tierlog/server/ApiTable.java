@@ -10,6 +10,7 @@ import io.tierlog.server.produce.InitProducerIdHandler;
 import io.tierlog.server.produce.ProduceExchange;
 import io.tierlog.server.security.AccessRules;
 import io.tierlog.server.security.SaslHandlers;
+import io.tierlog.server.transaction.TransactionHandlers;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -35,21 +36,28 @@ final class ApiTable {
     private final boolean requiresAuthentication;
 
     /** Creates a table with the handlers that {@link RequestDispatcher} calls directly. */
-    ApiTable(ShardMetadata metadata, SaslHandlers saslHandlers, boolean requiresAuthentication) {
+    ApiTable(
+            ShardMetadata metadata,
+            TransactionHandlers transactions,
+            SaslHandlers saslHandlers,
+            boolean requiresAuthentication) {
         this.saslHandlers = saslHandlers;
         this.requiresAuthentication = requiresAuthentication;
         apiVersionsHandler = new ApiVersionsHandler(metadata, this::listVersions);
-        producerIds = new InitProducerIdHandler(metadata);
+        producerIds = new InitProducerIdHandler(metadata, transactions);
         registerHandler(ApiKeys.API_VERSIONS, apiVersionsHandler);
         registerHandler(ApiKeys.SASL_HANDSHAKE, saslHandlers::handleHandshake);
         registerHandler(ApiKeys.SASL_AUTHENTICATE, saslHandlers::handleAuthenticate);
         registerHandler(ApiKeys.INIT_PRODUCER_ID, producerIds);
+        registerHandler(ApiKeys.ADD_PARTITIONS_TO_TXN, transactions::addPartitions);
+        registerHandler(ApiKeys.ADD_OFFSETS_TO_TXN, transactions::addOffsets);
+        registerHandler(ApiKeys.END_TXN, transactions::endTransaction);
     }
 
     /** Returns the handler of a request type, or null if the type or the version is not supported. */
     @Nullable
     ApiHandler<AbstractRequest> findHandler(ApiKeys apiKey, short version) {
-        return version <= apiKey.latestVersion(false) ? handlers.get(apiKey) : null;
+        return version <= getMaxVersion(apiKey) ? handlers.get(apiKey) : null;
     }
 
     /** Authorizes and handles {@code request}. A failure stands for the request type's error response. */
@@ -118,12 +126,17 @@ final class ApiTable {
         versions.add(
                 createVersion(ApiKeys.PRODUCE, ProduceExchange.MIN_ADVERTISED_VERSION, ProduceExchange.MAX_VERSION));
         handlers.keySet()
-                .forEach(apiKey ->
-                        versions.add(createVersion(apiKey, apiKey.oldestVersion(), apiKey.latestVersion(false))));
+                .forEach(apiKey -> versions.add(createVersion(apiKey, apiKey.oldestVersion(), getMaxVersion(apiKey))));
         return versions;
     }
 
     private static ApiVersion createVersion(ApiKeys apiKey, short minVersion, short maxVersion) {
         return new ApiVersion().setApiKey(apiKey.id).setMinVersion(minVersion).setMaxVersion(maxVersion);
+    }
+
+    private static short getMaxVersion(ApiKeys apiKey) {
+        return apiKey == ApiKeys.ADD_PARTITIONS_TO_TXN
+                ? TransactionHandlers.LAST_ADD_PARTITIONS_VERSION
+                : apiKey.latestVersion(false);
     }
 }

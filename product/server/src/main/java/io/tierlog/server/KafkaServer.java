@@ -46,6 +46,8 @@ import io.tierlog.server.security.CredentialHandlers;
 import io.tierlog.server.security.QuotaHandlers;
 import io.tierlog.server.security.SaslHandlers;
 import io.tierlog.server.session.ClientQuotas;
+import io.tierlog.server.transaction.TransactionAdminHandlers;
+import io.tierlog.server.transaction.TransactionHandlers;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -166,6 +168,7 @@ final class KafkaServer {
     private ApiTable createApiTable(ShardMetadata metadata, LogService logService) {
         ApiTable table = new ApiTable(
                 metadata,
+                new TransactionHandlers(metadata, coordinator.getTransactions()),
                 new SaslHandlers(metadata, security, passwordWorker, failedLogins, environment.clock()),
                 security.policy() != null);
         registerHandlers(table, metadata, logService);
@@ -189,6 +192,12 @@ final class KafkaServer {
         table.registerHandler(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, new DescribeTopicPartitionsHandler(metadata));
         registerGroupHandlers(table, metadata, new GroupAccess(coordinator));
         registerSecurityHandlers(table, metadata);
+        TransactionAdminHandlers transactions =
+                new TransactionAdminHandlers(metadata, logService, coordinator.getTransactions(), administrationWorker);
+        table.registerHandler(ApiKeys.LIST_TRANSACTIONS, transactions::listTransactions);
+        table.registerHandler(ApiKeys.DESCRIBE_TRANSACTIONS, transactions::describeTransactions);
+        table.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, transactions::describeProducers);
+        table.registerHandler(ApiKeys.WRITE_TXN_MARKERS, transactions::abortTransactions);
 
         table.registerHandler(ApiKeys.FETCH, new FetchHandler(metadata, logService, quotas));
         table.registerHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(metadata, logService));
@@ -234,6 +243,7 @@ final class KafkaServer {
 
         OffsetHandlers offsets = new OffsetHandlers(metadata, access);
         table.registerHandler(ApiKeys.OFFSET_COMMIT, offsets::commitOffsets);
+        table.registerHandler(ApiKeys.TXN_OFFSET_COMMIT, offsets::stageOffsets);
         table.registerHandler(ApiKeys.OFFSET_FETCH, offsets::fetchOffsets);
         table.registerHandler(ApiKeys.OFFSET_DELETE, offsets::deleteOffsets);
 

@@ -52,6 +52,9 @@ public interface PartitionTiering {
     CompletableFuture<ColdReadResult> readBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey);
 
+    /** Like {@link #readBatches}, with the aborted transactions; {@code limitOffset} is at most the last stable offset. */
+    CompletableFuture<ColdReadResult> readStableBatches(
+            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey);
     /** Returns the first record from the log start offset up to {@code limitOffset} at or after {@code timestamp}. */
     CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long limitOffset, boolean remoteOnly);
 

@@ -154,7 +154,13 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     @Override
     public CompletableFuture<ColdReadResult> readBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
-        return reader.readBatches(offset, limitOffset, maxBytes, remoteOnly, clientKey);
+        return reader.readBatches(offset, limitOffset, maxBytes, remoteOnly, false, clientKey);
+    }
+
+    @Override
+    public CompletableFuture<ColdReadResult> readStableBatches(
+            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
+        return reader.readBatches(offset, limitOffset, maxBytes, remoteOnly, true, clientKey);
     }
 
     @Override

@@ -9,6 +9,8 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.replication.leader.Leadership;
+import io.tierlog.storage.TimestampMatch;
+import java.util.Optional;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
@@ -18,10 +20,10 @@ public final class OffsetQueries {
 
     private OffsetQueries() {}
 
-    public static void listOffset(LeaderRequest<ListedOffset> request, long timestamp) {
+    public static void listOffset(LeaderRequest<ListedOffset> request, long timestamp, boolean readCommitted) {
         Leadership leadership = request.getPartition().getLeadership();
         if (leadership != null && leadership.hasMinimumIsr()) {
-            request.awaitConfirmation(() -> answerQuery(request, timestamp, true));
+            request.awaitConfirmation(() -> answerQuery(request, timestamp, readCommitted, true));
             return;
         }
         boolean highWatermarkProven = hasLatestHighWatermark(request.getPartition());
@@ -32,7 +34,8 @@ public final class OffsetQueries {
         }
         // The request fails if the barrier's image has another epoch, so no successor has committed before the call.
         request.awaitController(
-                new ControllerRequest.ReadBarrier(), () -> answerQuery(request, timestamp, highWatermarkProven));
+                new ControllerRequest.ReadBarrier(),
+                () -> answerQuery(request, timestamp, readCommitted, highWatermarkProven));
     }
 
     /** A client discards its position beyond the answer, so a leader that may be replaced gives only a final one. */
@@ -66,16 +69,17 @@ public final class OffsetQueries {
                                 >= records.getEpochs().getLast().startOffset());
     }
 
-    private static void answerQuery(LeaderRequest<ListedOffset> request, long timestamp, boolean highWatermarkProven) {
+    private static void answerQuery(
+            LeaderRequest<ListedOffset> request, long timestamp, boolean readCommitted, boolean highWatermarkProven) {
         ServedPartition partition = request.getPartition();
         ReadablePartition records = partition.getRecords();
         RemoteLog remoteLog = records.getRemoteLog();
         long earliestOffset = remoteLog.skipGaps(remoteLog.logStartOffset());
-        long highWatermark = records.getHighWatermark();
+        long limitOffset = records.getReadLimitOffset(readCommitted);
 
         if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
             request.completeRequest(
-                    new ListedOffset(highWatermark, -1, partition.getState().leaderEpoch()));
+                    new ListedOffset(limitOffset, -1, partition.getState().leaderEpoch()));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             request.completeRequest(describeOffset(partition, earliestOffset));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
@@ -91,7 +95,8 @@ public final class OffsetQueries {
                     timestamp == ListOffsetsRequest.MAX_TIMESTAMP
                             ? records.findMaxTimestamp()
                             : records.findTimestamp(timestamp),
-                    match -> {
+                    anyMatch -> {
+                        Optional<TimestampMatch> match = anyMatch.filter(found -> found.offset() < limitOffset);
                         if (match.isEmpty() && !highWatermarkProven) {
                             throw createUnprovenException(partition);
                         }

@@ -6,10 +6,12 @@ import io.tierlog.broker.partition.ClientEpochs;
 import io.tierlog.broker.partition.PartitionLookup;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.replication.leader.Leadership;
 import io.tierlog.storage.TailRange;
@@ -167,7 +169,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             }
         }
         long offset = current.getRemoteLog().skipGaps(position.fetchOffset());
-        if (offset >= current.getRecords().getHighWatermark()) {
+        long limitOffset = current.getRecords().getReadLimitOffset(options.readCommitted());
+        if (offset >= limitOffset) {
             // The committed records stay readable, but only another leader can have later ones.
             current.checkNotCutOff();
         }
@@ -180,16 +183,17 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             return addImmediateResult(result, current, Errors.NONE, null, preferredReplicaId);
         }
         if (offset > position.fetchOffset()
-                && offset == current.getRecords().getHighWatermark()
+                && offset == limitOffset
                 && !partitions.getImage().unpublishedGaps().containsKey(partitionId)) {
             addRecords(
                     result,
                     current,
-                    collectRecords(result, RecordBatches.HEADER_BYTES, () -> createGapEndBatch(offset)));
+                    collectRecords(result, RecordBatches.HEADER_BYTES, () -> createGapEndBatch(offset)),
+                    List.of());
             return true;
         }
-        if (offset >= current.getRecords().getHighWatermark()) {
-            addRecords(result, current, Unpooled.EMPTY_BUFFER);
+        if (offset >= limitOffset) {
+            addRecords(result, current, Unpooled.EMPTY_BUFFER, List.of());
             return false;
         }
         readRecords(current, offset, result);
@@ -221,39 +225,58 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     private void readRecords(ServedPartition current, long offset, ShardFetchResult result) {
         int maxBytes = Math.min(position.maxBytes(), result.getRemainingBytes());
         int tailBytes = buffers.limitReadBytes(current, offset, maxBytes, result.getRecordBytes());
-        TailRange range = current.getRecords().findTailRange(offset, tailBytes);
-        ByteBuf records = range == null
-                ? readColdRecords(current, offset, maxBytes, result)
-                : readTailRecords(current, offset, range, result);
-        addRecords(result, current, records);
+        TailRange range = current.getRecords()
+                .findTailRange(offset, tailBytes, result.getOptions().readCommitted());
+        if (range == null) {
+            readColdRecords(current, offset, maxBytes, result);
+        } else {
+            readTailRecords(current, offset, range, result);
+        }
     }
 
-    private ByteBuf readTailRecords(ServedPartition current, long offset, TailRange range, ShardFetchResult result) {
-        if (range.getEndOffset() < current.getRecords().getHighWatermark()) {
+    private void readTailRecords(ServedPartition current, long offset, TailRange range, ShardFetchResult result) {
+        boolean readCommitted = result.getOptions().readCommitted();
+        long endOffset = range.getEndOffset();
+        if (endOffset < current.getRecords().getReadLimitOffset(readCommitted)) {
             result.markBacklogged();
         }
-        return collectRecords(
+        ByteBuf records = collectRecords(
                 result,
                 range.getSizeBytes(),
                 () -> buffers.copyRange(current, offset, range, result.getRecordBytes(), this));
+        addRecords(
+                result,
+                current,
+                records,
+                readCommitted && records.isReadable()
+                        ? current.getRecords().listAbortedTransactions(new OffsetRange(offset, endOffset))
+                        : List.of());
     }
 
-    private ByteBuf readColdRecords(ServedPartition current, long offset, int maxBytes, ShardFetchResult result) {
+    private void readColdRecords(ServedPartition current, long offset, int maxBytes, ShardFetchResult result) {
         // An equal share of the response lets every cold partition of a wide fetch advance.
         int shareBytes = Math.max(
                 result.getMaxBytes() / partitionSet.getRoundPartitionCount(),
                 Math.min(MIN_COLD_READ_BYTES, result.getMaxBytes()));
         int readBytes = Math.max(Math.min(position.maxBytes(), shareBytes), 1);
-        PendingColdReads.Read read = coldReads.getRead(partitionSet.getClient(), this, current, offset, readBytes);
+        PendingColdReads.Read read = coldReads.getRead(
+                partitionSet.getClient(),
+                this,
+                current,
+                offset,
+                readBytes,
+                result.getOptions().readCommitted());
         result.markBacklogged();
         int sizeBytes = read.getSizeBytes(maxBytes);
         if (sizeBytes == 0) {
             read.addFetcher(this);
             result.markAwaitingRecords();
-            return Unpooled.EMPTY_BUFFER;
+            addRecords(result, current, Unpooled.EMPTY_BUFFER, List.of());
+            return;
         }
+        List<AbortedTransaction> aborted = read.getAbortedTransactions();
         // The whole result stays allocated, even if the response has only its first batches.
-        return collectRecords(
+        ByteBuf records = collectRecords(
                 result,
                 sizeBytes,
                 () -> buffers.takeBatches(
@@ -263,6 +286,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                         result.getRecordBytes(),
                         this,
                         () -> read.takeBatches(sizeBytes, readBytes)));
+        addRecords(result, current, records, records.isReadable() ? aborted : List.of());
     }
 
     /** Counts {@code sizeBytes} if the round accepts them, and returns them unless it only measures or has no memory. */
@@ -320,7 +344,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 : brokersInRack.getFirst();
     }
 
-    private void addRecords(ShardFetchResult result, ServedPartition current, ByteBuf records) {
+    private void addRecords(
+            ShardFetchResult result, ServedPartition current, ByteBuf records, List<AbortedTransaction> aborted) {
         long highWatermark = current.getRecords().getHighWatermark();
         long logStartOffset = current.getRemoteLog().logStartOffset();
         if (records.isReadable()
@@ -330,7 +355,15 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             reportedLogStartOffset = logStartOffset;
             result.addEntry(
                     new ReadSession.PartitionRead(
-                            partitionId, Errors.NONE, highWatermark, logStartOffset, records, null, -1),
+                            partitionId,
+                            Errors.NONE,
+                            highWatermark,
+                            logStartOffset,
+                            records,
+                            null,
+                            -1,
+                            current.getRecords().getReadLimitOffset(true),
+                            aborted),
                     position.maxBytes());
         }
     }
@@ -351,7 +384,9 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                         current.getRemoteLog().logStartOffset(),
                         Unpooled.EMPTY_BUFFER,
                         divergingPosition,
-                        preferredReplicaId),
+                        preferredReplicaId,
+                        current.getRecords().getReadLimitOffset(true),
+                        List.of()),
                 0);
         return true;
     }
@@ -359,7 +394,10 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     /** Adds an error. The fetch keeps waiting unless the result requires an immediate response. */
     private void addError(ShardFetchResult result, Errors error) {
         reportedHighWatermark = Long.MIN_VALUE;
-        result.addEntry(new ReadSession.PartitionRead(partitionId, error, -1, -1, Unpooled.EMPTY_BUFFER, null, -1), 0);
+        result.addEntry(
+                new ReadSession.PartitionRead(
+                        partitionId, error, -1, -1, Unpooled.EMPTY_BUFFER, null, -1, -1, List.of()),
+                0);
     }
 
     private void cancelConfirmation() {

@@ -5,6 +5,7 @@ import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.tiering.read.ColdReadResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ final class PendingColdReads {
     /** A result of about this size counts as full even if the client accepts more. */
     private static final int FULL_RESULT_BYTES = 1 << 20;
 
-    private record Key(String clientKey, PartitionId partitionId, long offset) {}
+    private record Key(String clientKey, PartitionId partitionId, long offset, boolean readCommitted) {}
 
     private final EventLoop loop;
 
@@ -41,11 +42,17 @@ final class PendingColdReads {
     }
 
     /** Returns the client's read at {@code offset}, and starts one for up to {@code maxBytes} if there is none. */
-    Read getRead(ReadClient client, PartitionFetcher fetcher, ServedPartition partition, long offset, int maxBytes) {
-        Key key = new Key(client.connectionKey(), partition.getPartitionId(), offset);
+    Read getRead(
+            ReadClient client,
+            PartitionFetcher fetcher,
+            ServedPartition partition,
+            long offset,
+            int maxBytes,
+            boolean readCommitted) {
+        Key key = new Key(client.connectionKey(), partition.getPartitionId(), offset, readCommitted);
         Read read = reads.get(key);
         if (read == null) {
-            Key shareKey = new Key(client.shareKey(), partition.getPartitionId(), offset);
+            Key shareKey = new Key(client.shareKey(), partition.getPartitionId(), offset, readCommitted);
             read = readsByShareKey.get(shareKey);
             // Otherwise a client that reconnects would wait for the memory of the results that it left behind.
             if (read != null && read.lastFetcher.isClosed()) {
@@ -89,7 +96,9 @@ final class PendingColdReads {
             this.lastFetcher = fetcher;
             this.partition = partition;
             this.maxBytes = maxBytes;
-            this.future = partition.getRecords().readBatches(key.offset(), maxBytes, shareKey.clientKey());
+            this.future = partition
+                    .getRecords()
+                    .readBatches(key.offset(), maxBytes, key.readCommitted(), shareKey.clientKey());
         }
 
         /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
@@ -118,17 +127,22 @@ final class PendingColdReads {
         private void startNextRead(ByteBuf takenBatches, int nextMaxBytes) {
             long nextOffset = partition.getRemoteLog().skipGaps(RecordBatches.findEndOffset(takenBatches));
             // A fetch with tail partitions does not wait for a read, so every second one would return nothing here.
-            if (nextOffset < partition.getRecords().getHighWatermark()
-                    && partition.getRecords().findTailRange(nextOffset, 1) == null) {
+            if (nextOffset < partition.getRecords().getReadLimitOffset(key.readCommitted())
+                    && partition.getRecords().findTailRange(nextOffset, 1, key.readCommitted()) == null) {
                 getRead(
                         new ReadClient(key.clientKey(), shareKey.clientKey()),
                         lastFetcher,
                         partition,
                         nextOffset,
-                        nextMaxBytes);
+                        nextMaxBytes,
+                        key.readCommitted());
             }
         }
 
+        /** Returns those of a completed read. Clients ignore the ones that begin after the batches that they receive. */
+        List<AbortedTransaction> getAbortedTransactions() {
+            return Objects.requireNonNull(result).getAbortedTransactions();
+        }
         /** Has {@code fetcher} marked as changed when the read completes or ends. */
         void addFetcher(PartitionFetcher fetcher) {
             if (!waitingFetchers.contains(fetcher)) {

@@ -3,6 +3,7 @@ package io.tierlog.broker.fetch;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.transaction.AbortedTransaction;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -19,6 +20,7 @@ public interface ReadSession {
      * @param records whole batches, possibly none; the receiver releases them
      * @param divergingPosition where the consumer's last fetched epoch ends, if its offset lies beyond that
      * @param preferredReplicaId the follower in the client's rack that it should read from instead, or -1
+     * @param abortedTransactions those that overlap {@code records}, for a {@code read_committed} fetch
      */
     record PartitionRead(
             PartitionId partitionId,
@@ -27,7 +29,23 @@ public interface ReadSession {
             long logStartOffset,
             ByteBuf records,
             @Nullable LogPosition divergingPosition,
-            int preferredReplicaId) {}
+            int preferredReplicaId,
+            long lastStableOffset,
+            List<AbortedTransaction> abortedTransactions) {
+        /** Returns this result with a prefix of its records, or a copy of them. */
+        public PartitionRead withRecords(ByteBuf newRecords) {
+            return new PartitionRead(
+                    partitionId,
+                    error,
+                    highWatermark,
+                    logStartOffset,
+                    newRecords,
+                    divergingPosition,
+                    preferredReplicaId,
+                    lastStableOffset,
+                    newRecords.isReadable() ? abortedTransactions : List.of());
+        }
+    }
 
     /**
      * The parameters of one fetch.
@@ -36,7 +54,18 @@ public interface ReadSession {
      * @param allowFollower whether the client understands reads from a follower
      * @param clientRack empty if the client has none
      */
-    record FetchOptions(int minBytes, int maxBytes, int maxWaitMs, boolean allowFollower, String clientRack) {}
+    record FetchOptions(
+            int minBytes,
+            int maxBytes,
+            int maxWaitMs,
+            boolean allowFollower,
+            String clientRack,
+            boolean readCommitted) {
+        /** Creates the options of a {@code read_uncommitted} fetch. */
+        public FetchOptions(int minBytes, int maxBytes, int maxWaitMs, boolean allowFollower, String clientRack) {
+            this(minBytes, maxBytes, maxWaitMs, allowFollower, clientRack, false);
+        }
+    }
 
     /** Adds a partition or changes its position. A fetch does not move the position. Epochs of -1 are not checked. */
     void updatePartition(

@@ -233,14 +233,7 @@ public final class ShardedReadSession implements ReadSession {
             return read;
         }
         read.records().release();
-        return new PartitionRead(
-                read.partitionId(),
-                read.error(),
-                read.highWatermark(),
-                read.logStartOffset(),
-                Unpooled.EMPTY_BUFFER,
-                null,
-                -1);
+        return read.withRecords(Unpooled.EMPTY_BUFFER);
     }
 
     private void completeFetch(Fetch current, List<PartitionRead> reads) {

@@ -12,6 +12,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.CoordinatorHost;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerClient;
@@ -48,13 +49,15 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
             int brokerId,
             List<LogService> logServices,
             ControllerClient controller) {
-        return GroupCoordinator.start(
+        GroupCoordinator coordinator = GroupCoordinator.start(
                 environment,
                 config,
                 brokerId,
                 logServices.stream()
                         .map(logService -> new OffsetsTopicAccess(logService, controller))
                         .toList());
+        logServices.getFirst().setTransactionService(coordinator.getTransactions());
+        return coordinator;
     }
 
     @Override
@@ -81,18 +84,7 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
                 Unpooled.wrappedBuffer(batch),
                 true,
                 TIMEOUT_MS,
-                new AppendCallback() {
-                    @Override
-                    public void onAppended(
-                            long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs) {
-                        result.complete(baseOffset);
-                    }
-
-                    @Override
-                    public void onFailed(RequestException failure) {
-                        result.completeExceptionally(failure);
-                    }
-                });
+                AppendCallback.completeFuture(result));
         return result;
     }
 
@@ -139,5 +131,20 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
     @Override
     public CompletableFuture<Long> deleteRecords(Leadership leadership, long offset) {
         return logService.deleteRecords(leadership.partitionId(), leadership.leaderEpoch(), offset, TIMEOUT_MS);
+    }
+
+    @Override
+    public CompletableFuture<?> awaitUpload(Leadership leadership) {
+        return logService.flushPartition(leadership.partitionId(), false, TIMEOUT_MS);
+    }
+
+    @Override
+    public CompletableFuture<ControllerRequest.ProducerIdBlock> allocateProducerIds() {
+        return controller.sendRequest(new ControllerRequest.AllocateProducerIds());
+    }
+
+    @Override
+    public CompletableFuture<TransactionRequest.Response> sendRequest(TransactionRequest request) {
+        return logService.sendTransactionRequest(request);
     }
 }

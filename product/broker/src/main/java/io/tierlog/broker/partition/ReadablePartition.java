@@ -1,6 +1,8 @@
 package io.tierlog.broker.partition;
 
 import io.tierlog.common.EpochStart;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.TimestampMatch;
@@ -20,6 +22,18 @@ public interface ReadablePartition {
 
     /** Returns the exclusive end of the records that a consumer may read. */
     long getHighWatermark();
+    /** Returns the exclusive end of the records that a {@code read_committed} consumer may read. */
+    long getLastStableOffset();
+
+    /** Returns the exclusive end of the records that a consumer may read; never inside the deleted records. */
+    default long getReadLimitOffset(boolean readCommitted) {
+        return readCommitted
+                ? Math.max(getLastStableOffset(), Math.min(getRemoteLog().logStartOffset(), getHighWatermark()))
+                : getHighWatermark();
+    }
+
+    /** Returns the aborted transactions that overlap a stable result of {@link #findTailRange}. */
+    List<AbortedTransaction> listAbortedTransactions(OffsetRange tailRange);
 
     /** Returns the exclusive end of the records, committed or not. */
     long getEndOffset();
@@ -32,10 +46,10 @@ public interface ReadablePartition {
 
     /** Returns the committed batches at {@code offset} in the tail cache, or null if they need {@link #readBatches}. */
     @Nullable
-    TailRange findTailRange(long offset, int maxBytes);
+    TailRange findTailRange(long offset, int maxBytes, boolean readCommitted);
 
     /** Reads committed batches from the disk or the store: at least one, and otherwise at most {@code maxBytes}. */
-    CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, String clientKey);
+    CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, boolean readCommitted, String clientKey);
 
     /** Returns the first committed record at or after {@code timestamp}. */
     CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp);

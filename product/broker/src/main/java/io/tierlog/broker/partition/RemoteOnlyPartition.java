@@ -1,8 +1,11 @@
 package io.tierlog.broker.partition;
 
 import io.tierlog.common.EpochStart;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.StableOffsets;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.PartitionTiering;
@@ -30,6 +33,16 @@ public record RemoteOnlyPartition(PartitionTiering tiering, RemoteLog remoteLog)
     }
 
     @Override
+    public long getLastStableOffset() {
+        return StableOffsets.findLastStableOffset(remoteLog);
+    }
+
+    @Override
+    public List<AbortedTransaction> listAbortedTransactions(OffsetRange tailRange) {
+        return List.of();
+    }
+
+    @Override
     public long getEndOffset() {
         return remoteLog.endOffset();
     }
@@ -46,13 +59,16 @@ public record RemoteOnlyPartition(PartitionTiering tiering, RemoteLog remoteLog)
     }
 
     @Override
-    public @Nullable TailRange findTailRange(long offset, int maxBytes) {
+    public @Nullable TailRange findTailRange(long offset, int maxBytes, boolean readCommitted) {
         return null;
     }
 
     @Override
-    public CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, String clientKey) {
-        return tiering.readBatches(offset, getHighWatermark(), maxBytes, true, clientKey);
+    public CompletableFuture<ColdReadResult> readBatches(
+            long offset, int maxBytes, boolean readCommitted, String clientKey) {
+        return readCommitted
+                ? tiering.readStableBatches(offset, getLastStableOffset(), maxBytes, true, clientKey)
+                : tiering.readBatches(offset, getHighWatermark(), maxBytes, true, clientKey);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.tierlog.broker.partition;
 
 import io.tierlog.common.EpochStart;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.TailRange;
@@ -32,6 +34,16 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     }
 
     @Override
+    public long getLastStableOffset() {
+        return log.getTransactions().getLastStableOffset();
+    }
+
+    @Override
+    public List<AbortedTransaction> listAbortedTransactions(OffsetRange tailRange) {
+        return log.getTransactions().listAbortedTransactions(tailRange);
+    }
+
+    @Override
     public long getEndOffset() {
         return log.getEndOffset();
     }
@@ -60,15 +72,18 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     }
 
     @Override
-    public @Nullable TailRange findTailRange(long offset, int maxBytes) {
+    public @Nullable TailRange findTailRange(long offset, int maxBytes, boolean readCommitted) {
         return offset < Math.max(log.getStartOffset(), remoteLog.getCompaction().compactedEndOffset())
                 ? null
-                : log.findTailRange(offset, log.getHighWatermark(), maxBytes);
+                : log.findTailRange(offset, getReadLimitOffset(readCommitted), maxBytes);
     }
 
     @Override
-    public CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, String clientKey) {
-        return tiering.readBatches(offset, getHighWatermark(), maxBytes, false, clientKey);
+    public CompletableFuture<ColdReadResult> readBatches(
+            long offset, int maxBytes, boolean readCommitted, String clientKey) {
+        return readCommitted
+                ? tiering.readStableBatches(offset, getLastStableOffset(), maxBytes, false, clientKey)
+                : tiering.readBatches(offset, getHighWatermark(), maxBytes, false, clientKey);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tierlog.broker.write;
 
 import io.tierlog.common.RequestException;
+import java.util.concurrent.CompletableFuture;
 
 /** Receives the outcome of an append, exactly once. */
 public interface AppendCallback {
@@ -13,4 +14,19 @@ public interface AppendCallback {
     void onAppended(long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs);
 
     void onFailed(RequestException failure);
+
+    /** Returns a callback that completes {@code result} with the base offset. */
+    static AppendCallback completeFuture(CompletableFuture<Long> result) {
+        return new AppendCallback() {
+            @Override
+            public void onAppended(long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs) {
+                result.complete(baseOffset);
+            }
+
+            @Override
+            public void onFailed(RequestException failure) {
+                result.completeExceptionally(failure);
+            }
+        };
+    }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.routing.ShardLink;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.replication.protocol.TickQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     private final boolean waitForIsr;
     private final boolean useLogAppendTime;
     private final int timeoutMs;
+    private final @Nullable TransactionalWrite transaction;
     private final AppendCallback callback;
     private @Nullable ByteBuf batch;
     private long baseOffset;
@@ -41,6 +43,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
             boolean waitForIsr,
             boolean useLogAppendTime,
             int timeoutMs,
+            @Nullable TransactionalWrite transaction,
             AppendCallback callback) {
         this.link = link;
         this.partitionId = partitionId;
@@ -49,6 +52,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
         this.waitForIsr = waitForIsr;
         this.useLogAppendTime = useLogAppendTime;
         this.timeoutMs = timeoutMs;
+        this.transaction = transaction;
         this.callback = callback;
     }
 
@@ -95,6 +99,11 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
 
     boolean waitsForIsr() {
         return waitForIsr;
+    }
+
+    @Nullable
+    TransactionalWrite getTransaction() {
+        return transaction;
     }
 
     int getTimeoutMs() {

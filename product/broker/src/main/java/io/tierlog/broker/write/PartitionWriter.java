@@ -2,6 +2,7 @@ package io.tierlog.broker.write;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.broker.transaction.TransactionRouter;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
@@ -30,6 +31,7 @@ public final class PartitionWriter {
     private final PartitionLeader leader;
     private final AppendQueue appendQueue;
     private final WriteAdmission admission;
+    private final PartitionTransactions transactions;
 
     private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
     private final ArrayDeque<AppendOperation> awaitingSync = new ArrayDeque<>(0);
@@ -42,6 +44,7 @@ public final class PartitionWriter {
             LocalLog log,
             PartitionTiering tiering,
             PartitionLeader leader,
+            TransactionRouter transactionRouter,
             AppendQueue appendQueue) {
         this.loop = loop;
         this.partition = partition;
@@ -50,22 +53,35 @@ public final class PartitionWriter {
         this.leader = leader;
         this.appendQueue = appendQueue;
         this.admission = new WriteAdmission(clock, partition, log, tiering, leader, appendQueue);
+        this.transactions =
+                new PartitionTransactions(clock, loop, partition, log, appendQueue, transactionRouter, operation -> {
+                    appendBatch(operation);
+                    awaitAcknowledgement(operation);
+                });
     }
 
+    public PartitionTransactions getTransactions() {
+        return transactions;
+    }
     /** Appends the batch of {@code operation}, or finds its original if it is a retry; throws if it is refused. */
     void appendBatch(AppendOperation operation) {
         if (operation.waitsForIsr()) {
             admission.requireMinimumIsr();
         }
         ByteBuf batch = operation.getBatch();
-        AppendedBatch original = log.checkSequence(batch);
+        boolean isMarker = RecordBatches.isControlBatch(batch, batch.readerIndex());
+        if (!isMarker && !transactions.admitOperation(operation)) {
+            return;
+        }
+        AppendedBatch original = isMarker ? null : log.checkSequence(batch);
         if (original != null) {
             operation.setAppended(original.baseOffset(), original.endOffset(), original.maxTimestamp(), 0);
             return;
         }
         int sizeBytes = batch.readableBytes();
-        int delayMs =
-                admission.admitBatch(sizeBytes, RecordBatches.getLastOffsetDelta(batch, batch.readerIndex()) + 1L);
+        int delayMs = isMarker
+                ? admission.admitMarker()
+                : admission.admitBatch(sizeBytes, RecordBatches.getLastOffsetDelta(batch, batch.readerIndex()) + 1L);
         long baseOffset = log.getEndOffset();
         tiering.prepareAppend(sizeBytes);
         leader.appendBatch(batch);
@@ -76,6 +92,10 @@ public final class PartitionWriter {
 
     /** Completes an appended operation when its batch is committed or, without {@code acks=all}, synced here. */
     void awaitAcknowledgement(AppendOperation operation) {
+        if (operation.getEndOffset() == 0) {
+            // It is not appended yet, because it awaits its transaction coordinator.
+            return;
+        }
         if (operation.getEndOffset() <= log.getHighWatermark()) {
             operation.completeAppend(partition.getRemoteLog().logStartOffset());
             return;
@@ -160,6 +180,7 @@ public final class PartitionWriter {
     }
 
     public void closeWriter() {
+        transactions.close();
 
         admission.releaseUncommittedBytes();
         failWaitingAppends();

@@ -61,10 +61,7 @@ final class WriteAdmission {
 
     /** Returns how long to throttle the producer of a new batch, or throws if the batch must not be appended. */
     int admitBatch(int sizeBytes, long offsetCount) {
-        writesStopped = writesStopped && clock.getMonotonicNanos() - writeStopEndNanos < 0;
-        if (writesStopped) {
-            throw createStorageException("the cluster is stopping");
-        }
+        checkNotStopped();
         boolean hasSpace = diskBudget.checkSpace(sizeBytes);
         int delayMs = tiering.getWriteDelayMs(leader.getDiskPressure(), sizeBytes);
         if (!hasSpace) {
@@ -75,15 +72,32 @@ final class WriteAdmission {
             throw createStorageException(
                     "its upload backlog is too large (backlogBytes=%d)".formatted(tiering.getBacklogBytes()));
         }
-        if (!offsetReserver.admitOffsets(log.getEndOffset() + offsetCount)) {
-            throw createStorageException("the controllers have not yet reserved further offsets");
-        }
+        reserveOffsets(offsetCount);
         if (leader.isCommitStalled()) {
             reserveUncommittedBytes(sizeBytes);
         }
         return delayMs;
     }
 
+    /** Like {@link #admitBatch}, but disk pressure does not apply: an open transaction would block readers of committed records. */
+    int admitMarker() {
+        checkNotStopped();
+        reserveOffsets(1);
+        return 0;
+    }
+
+    private void checkNotStopped() {
+        writesStopped = writesStopped && clock.getMonotonicNanos() - writeStopEndNanos < 0;
+        if (writesStopped) {
+            throw createStorageException("the cluster is stopping");
+        }
+    }
+
+    private void reserveOffsets(long offsetCount) {
+        if (!offsetReserver.admitOffsets(log.getEndOffset() + offsetCount)) {
+            throw createStorageException("the controllers have not yet reserved further offsets");
+        }
+    }
     /** Refuses writes for a while, so that a full stop finds everything uploaded. */
     void stopWrites() {
         writesStopped = true;

@@ -108,7 +108,7 @@ class OffsetQueriesTest {
                 partition.served,
                 -1,
                 10_000,
-                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(request, timestamp));
+                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(request, timestamp, false));
     }
 
     private Errors awaitError(CompletableFuture<?> result) {

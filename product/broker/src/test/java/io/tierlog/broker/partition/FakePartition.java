@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
@@ -107,7 +109,7 @@ public final class FakePartition implements ReadablePartition, Leadership {
     }
 
     @Override
-    public TailRange findTailRange(long offset, int maxBytes) {
+    public TailRange findTailRange(long offset, int maxBytes, boolean readCommitted) {
         if (offset < tailStartOffset) {
             return null;
         }
@@ -138,12 +140,13 @@ public final class FakePartition implements ReadablePartition, Leadership {
     }
 
     @Override
-    public CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, String clientKey) {
+    public CompletableFuture<ColdReadResult> readBatches(
+            long offset, int maxBytes, boolean readCommitted, String clientKey) {
         coldReads.add(new CompletableFuture<>());
         FairBudget.Permit permit = FairBudget.createUndivided(8 << 20, 8 << 20)
                 .acquirePermit(clientKey, maxBytes)
                 .join();
-        return coldReads.getLast().thenApply(batches -> new ColdReadResult(batches, permit));
+        return coldReads.getLast().thenApply(batches -> new ColdReadResult(batches, List.of(), permit));
     }
 
     @Override
@@ -191,5 +194,15 @@ public final class FakePartition implements ReadablePartition, Leadership {
                 0,
                 List.of(),
                 null);
+    }
+
+    @Override
+    public long getLastStableOffset() {
+        return getHighWatermark();
+    }
+
+    @Override
+    public List<AbortedTransaction> listAbortedTransactions(OffsetRange tailRange) {
+        return List.of();
     }
 }

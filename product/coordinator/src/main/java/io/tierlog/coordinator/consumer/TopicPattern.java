@@ -6,7 +6,7 @@ import io.tierlog.common.RequestException;
 import org.apache.kafka.common.protocol.Errors;
 
 /** A regular-expression subscription, which RE2/J matches in linear time. Thread-safe. */
-final class TopicPattern {
+public final class TopicPattern {
     private static final int MAX_LENGTH = 2048;
     private static final int INSTRUCTION_BYTES = 256;
 
@@ -21,7 +21,7 @@ final class TopicPattern {
 
     private final Pattern pattern;
 
-    TopicPattern(String regex) {
+    public TopicPattern(String regex) {
         if (regex.length() > MAX_LENGTH || estimateExpandedLength(regex) > MAX_EXPANDED_LENGTH) {
             throw new RequestException(
                     Errors.INVALID_REGULAR_EXPRESSION,
@@ -52,7 +52,7 @@ final class TopicPattern {
     }
 
     /** Returns whether {@code topicName} matches as a whole. */
-    boolean matchesName(String topicName) {
+    public boolean matchesName(String topicName) {
         return pattern.matches(topicName);
     }
 

@@ -59,8 +59,10 @@ final class EntryCodec {
         SmileMapper.Builder builder = SmileMapper.builder()
                 .annotationIntrospector(new StoredNames())
                 .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
-        for (Class<?> subtype : GroupRecord.class.getPermittedSubclasses()) {
-            builder.registerSubtypes(new NamedType(subtype, StoredNames.getTypeName(subtype)));
+        for (Class<?> kind : GroupRecord.class.getPermittedSubclasses()) {
+            for (Class<?> subtype : kind.getPermittedSubclasses()) {
+                builder.registerSubtypes(new NamedType(subtype, StoredNames.getTypeName(subtype)));
+            }
         }
         return builder.build();
     }

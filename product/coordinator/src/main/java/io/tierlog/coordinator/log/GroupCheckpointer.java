@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Keeps one partition short: it writes every group again, a few per entry between the ordinary records, and then deletes
@@ -15,10 +16,8 @@ import java.util.List;
 public final class GroupCheckpointer {
     /** The state to write. */
     public interface Source {
-        List<String> listGroupIds();
-
-        /** Writes the current state of the group, if it still exists, and returns the number of its offsets and members. */
-        int writeGroup(String groupId);
+        /** Returns one task for each group or transaction, which writes its state at that time and returns the number of values. */
+        List<IntSupplier> listStateWriters();
     }
 
     /**
@@ -59,7 +58,7 @@ public final class GroupCheckpointer {
     public void onEntryCommitted() {
         if (!active && (writer.getWrittenBytes() >= dueWrittenBytes || clock.getMonotonicNanos() - dueNanos >= 0)) {
             active = true;
-            writeGroups(source.listGroupIds().iterator(), writer.getEndOffset(), writer.getWrittenBytes());
+            writeGroups(source.listStateWriters().iterator(), writer.getEndOffset(), writer.getWrittenBytes());
         }
     }
 
@@ -82,14 +81,14 @@ public final class GroupCheckpointer {
         }
     }
 
-    private void writeGroups(Iterator<String> groupIds, long startOffset, long startBytes) {
+    private void writeGroups(Iterator<IntSupplier> stateWriters, long startOffset, long startBytes) {
         int valueCount = 0;
-        while (groupIds.hasNext() && valueCount < policy.valuesPerEntry()) {
-            valueCount += 1 + source.writeGroup(groupIds.next());
+        while (stateWriters.hasNext() && valueCount < policy.valuesPerEntry()) {
+            valueCount += 1 + stateWriters.next().getAsInt();
         }
         writer.awaitCommit(() -> {
-            if (groupIds.hasNext()) {
-                channel.postTask(() -> writeGroups(groupIds, startOffset, startBytes));
+            if (stateWriters.hasNext()) {
+                channel.postTask(() -> writeGroups(stateWriters, startOffset, startBytes));
                 return;
             }
             active = false;

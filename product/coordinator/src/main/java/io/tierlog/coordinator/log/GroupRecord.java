@@ -4,18 +4,29 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.coordinator.participant.Outcome;
+import io.tierlog.coordinator.participant.ProducerIdentity;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One change of a group, as the offsets topic stores it. Each record replaces or removes a whole value, so writing the
+ * One change of a group or a transaction, as the offsets topic stores it. Each record replaces or removes a whole value, so writing the
  * current values again is a checkpoint. The names of the classes and of their components are part of the format.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface GroupRecord {
-    String groupId();
+    /** A change of a transactional id. */
+    sealed interface TransactionRecord extends GroupRecord {}
+
+    /** A change of the offsets of open transactions. */
+    sealed interface StagingRecord extends GroupRecord {}
+
+    /** A change of the members or the committed offsets of a group. */
+    sealed interface GroupChange extends GroupRecord {
+        String groupId();
+    }
 
     record CommittedOffset(PartitionId partitionId, long offset, int leaderEpoch, String metadata) {}
 
@@ -32,13 +43,13 @@ public sealed interface GroupRecord {
     record Subscription(
             List<String> topicNames, String regex, @Nullable String assignorName) {}
 
-    record OffsetsCommitted(String groupId, long clusterTimeMs, List<CommittedOffset> offsets) implements GroupRecord {}
+    record OffsetsCommitted(String groupId, long clusterTimeMs, List<CommittedOffset> offsets) implements GroupChange {}
 
-    record OffsetsDeleted(String groupId, List<PartitionId> partitionIds) implements GroupRecord {}
+    record OffsetsDeleted(String groupId, List<PartitionId> partitionIds) implements GroupChange {}
 
-    record GroupDeleted(String groupId) implements GroupRecord {}
+    record GroupDeleted(String groupId) implements GroupChange {}
 
-    record MemberRemoved(String groupId, String memberId) implements GroupRecord {}
+    record MemberRemoved(String groupId, String memberId) implements GroupChange {}
 
     record ClassicGroupChanged(
             String groupId,
@@ -48,7 +59,7 @@ public sealed interface GroupRecord {
             String protocolType,
             String protocolName,
             String leaderId)
-            implements GroupRecord {}
+            implements GroupChange {}
 
     record ClassicMemberChanged(
             String groupId,
@@ -57,7 +68,7 @@ public sealed interface GroupRecord {
             int rebalanceTimeoutMs,
             List<Protocol> protocols,
             byte[] assignment)
-            implements GroupRecord {}
+            implements GroupChange {}
 
     /** The epochs of a KIP-848 group, and the partition counts of the topics that its members subscribe to. */
     record ConsumerGroupChanged(
@@ -66,10 +77,10 @@ public sealed interface GroupRecord {
             int groupEpoch,
             int assignmentEpoch,
             SortedMap<UUID, Integer> partitionCounts)
-            implements GroupRecord {}
+            implements GroupChange {}
 
     /** How long coordinators have run without a heartbeat of a KIP-848 member. */
-    record ConsumerMemberIdle(String groupId, String memberId, long idleMs) implements GroupRecord {}
+    record ConsumerMemberIdle(String groupId, String memberId, long idleMs) implements GroupChange {}
 
     /** Version 1 has the field {@code revokingUnreported} instead of {@code unconfirmedPartitions}. */
     @JsonIgnoreProperties("revokingUnreported")
@@ -85,5 +96,34 @@ public sealed interface GroupRecord {
             List<OwnedPartition> revokingPartitions,
             @AddedField List<PartitionId> unconfirmedPartitions,
             List<PartitionId> targetPartitions)
-            implements GroupRecord {}
+            implements GroupChange {}
+
+    /** A partition of an open transaction, and the end of its last lost tail when it was added. */
+    record Participant(PartitionId partitionId, long lostEndOffset) {}
+
+    record TransactionDecision(Outcome outcome, List<PartitionId> pendingParticipants) {}
+
+    record TransactionChanged(
+            String transactionalId,
+            ProducerIdentity producer,
+            ProducerIdentity predecessor,
+            long number,
+            int timeoutMs,
+            long startWallClockMs,
+            long clusterTimeMs,
+            long lostEndOffset,
+            boolean remoteAck,
+            List<Participant> participants,
+            List<TransactionDecision> decisions)
+            implements TransactionRecord {}
+
+    record ParticipantsAdded(String transactionalId, List<Participant> participants, boolean remoteAck)
+            implements TransactionRecord {}
+
+    record TransactionalIdExpired(String transactionalId) implements TransactionRecord {}
+
+    record OffsetsStaged(String groupId, ProducerIdentity producer, long lostEndOffset, List<CommittedOffset> offsets)
+            implements StagingRecord {}
+
+    record StagedOffsetsRemoved(long producerId) implements StagingRecord {}
 }

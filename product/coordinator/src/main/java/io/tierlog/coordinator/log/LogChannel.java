@@ -1,6 +1,7 @@
 package io.tierlog.coordinator.log;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteLog;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The access to one partition of the offsets topic, from one load until the first failure or the end of the leader epoch.
@@ -70,6 +72,15 @@ public final class LogChannel {
 
     void confirmHighWatermark(Consumer<Long> onConfirmed) {
         awaitResult(log.confirmHighWatermark(leadership), onConfirmed);
+    }
+
+    /** Completes {@code result} when the bucket has every committed record. A failure leaves the channel open. */
+    void awaitUpload(CompletableFuture<Void> result) {
+        loop.handleCompletion(
+                log.awaitUpload(leadership),
+                _ -> runTask(() -> result.complete(null)),
+                failure -> runTask(() -> result.completeExceptionally(
+                        new RequestException(Errors.COORDINATOR_NOT_AVAILABLE, String.valueOf(failure.getMessage())))));
     }
 
     void readBatches(long offset, Consumer<ByteBuffer> onRead) {

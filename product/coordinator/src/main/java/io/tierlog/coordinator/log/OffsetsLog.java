@@ -26,4 +26,7 @@ public interface OffsetsLog {
 
     /** Raises the log start offset to {@code offset}, and returns the new log start offset. */
     CompletableFuture<Long> deleteRecords(Leadership leadership, long offset);
+
+    /** Completes when the bucket has every record that was committed before the call. */
+    CompletableFuture<?> awaitUpload(Leadership leadership);
 }

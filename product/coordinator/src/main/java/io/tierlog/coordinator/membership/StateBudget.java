@@ -76,7 +76,7 @@ public final class StateBudget {
             refusalListener.run();
             throw new RequestException(
                     error,
-                    "The coordinator of groupId=%s is full: offsetBytes=%d, memberBytes=%d, maxBytes=%d; delete unused groups"
+                    "The coordinator of id=%s is full: offsetBytes=%d, memberBytes=%d, maxBytes=%d; delete unused groups"
                             .formatted(groupId, offsetBytes.get(), memberBytes.get(), maxBytes));
         }
         if (parent != null) {

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
@@ -62,7 +63,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
     }
 
     /** Applies a record during a load. The log may start with changes to a group whose complete state follows later. */
-    public void replayRecord(GroupRecord record) {
+    public void replayRecord(GroupRecord.GroupChange record) {
         String groupId = record.groupId();
         switch (record) {
             case GroupRecord.OffsetsCommitted commit -> applyCommit(commit);
@@ -119,13 +120,18 @@ public final class GroupTable implements GroupCheckpointer.Source {
         }
     }
 
-    @Override
-    public List<String> listGroupIds() {
+    List<String> listGroupIds() {
         return List.copyOf(groups.keySet());
     }
 
     @Override
-    public int writeGroup(String groupId) {
+    public List<IntSupplier> listStateWriters() {
+        return groups.keySet().stream()
+                .<IntSupplier>map(groupId -> () -> writeGroup(groupId))
+                .toList();
+    }
+
+    private int writeGroup(String groupId) {
         Group group = groups.get(groupId);
         return group == null ? 0 : group.writeState(recordWriter);
     }

@@ -9,6 +9,7 @@ import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
 import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits, reads and deletes offsets. They are kept by topic id, so a re-created topic inherits none. */
 public final class OffsetRequests {
     private final GroupTable table;
+    private final StagedOffsets stagedOffsets;
     private final GroupConfig config;
     private final StateBudget budget;
     private final Supplier<MetadataImage> imageSupplier;
@@ -43,18 +45,22 @@ public final class OffsetRequests {
 
     public OffsetRequests(
             GroupTable table,
+            StagedOffsets stagedOffsets,
             GroupConfig config,
             StateBudget budget,
             Supplier<MetadataImage> imageSupplier,
             Consumer<GroupRecord> recordWriter) {
         this.table = table;
+        this.stagedOffsets = stagedOffsets;
         this.config = config;
         this.budget = budget;
         this.imageSupplier = imageSupplier;
         this.recordWriter = recordWriter;
     }
 
-    public OffsetCommitResponseData commitOffsets(OffsetCommitRequestData request) {
+    /** Commits the offsets at once or, with a {@code producer}, stages them for its open transaction. */
+    public OffsetCommitResponseData commitOffsets(
+            OffsetCommitRequestData request, @Nullable ProducerIdentity producer) {
 
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<CommittedOffset> offsets = new ArrayList<>();
@@ -90,8 +96,13 @@ public final class OffsetRequests {
                                 .setErrorCode(error.code()));
             }
         }
-        if (!offsets.isEmpty()) {
-            validateCommit(request, offsets);
+        if (!offsets.isEmpty() && producer != null) {
+            validateTransactionalMember(request, offsets);
+            checkCapacity(request, offsets);
+            stagedOffsets.stageOffsets(request.groupId(), producer, offsets);
+        } else if (!offsets.isEmpty()) {
+            validateMember(request, offsets);
+            checkCapacity(request, offsets);
             var record = new GroupRecord.OffsetsCommitted(
                     request.groupId(), imageSupplier.get().clusterTimeMs(), offsets);
             table.applyCommit(record);
@@ -100,7 +111,8 @@ public final class OffsetRequests {
         return response;
     }
 
-    public OffsetFetchResponseGroup fetchOffsets(OffsetFetchRequestGroup request) {
+    /** With {@code requireStable}, a partition for which an open transaction has an offset gets a retriable error. */
+    public OffsetFetchResponseGroup fetchOffsets(OffsetFetchRequestGroup request, boolean requireStable) {
         MetadataImage image = imageSupplier.get();
         Group group = table.findGroup(request.groupId());
         if (request.memberId() != null
@@ -123,7 +135,11 @@ public final class OffsetRequests {
                 var partition = new OffsetFetchResponsePartitions()
                         .setPartitionIndex(index)
                         .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET);
-                if (offset != null) {
+                if (requireStable
+                        && topic != null
+                        && stagedOffsets.hasStagedOffset(request.groupId(), new PartitionId(topic.topicId(), index))) {
+                    partition.setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code());
+                } else if (offset != null) {
                     partition
                             .setCommittedOffset(offset.offset())
                             .setCommittedLeaderEpoch(offset.leaderEpoch())
@@ -183,7 +199,20 @@ public final class OffsetRequests {
                 : image.getTopic(name);
     }
 
-    private void validateCommit(OffsetCommitRequestData request, List<CommittedOffset> offsets) {
+    /** A producer that names no generation is fenced only by its epoch. A member may commit while assignments are distributed. */
+    private void validateTransactionalMember(OffsetCommitRequestData request, List<CommittedOffset> offsets) {
+        try {
+            if (request.generationIdOrMemberEpoch() >= 0 || !request.memberId().isEmpty()) {
+                validateMember(request, offsets);
+            }
+        } catch (RequestException refusal) {
+            if (refusal.getError() != Errors.REBALANCE_IN_PROGRESS) {
+                throw refusal;
+            }
+        }
+    }
+
+    private void validateMember(OffsetCommitRequestData request, List<CommittedOffset> offsets) {
         Group group = table.findGroup(request.groupId());
         // Administrators and consumers without a subscription commit without a generation, and only while there is no
         // member.
@@ -197,6 +226,10 @@ public final class OffsetRequests {
             throw new RequestException(
                     Errors.UNKNOWN_MEMBER_ID, "groupId=%s does not exist".formatted(request.groupId()));
         }
+    }
+
+    private void checkCapacity(OffsetCommitRequestData request, List<CommittedOffset> offsets) {
+        Group group = table.findGroup(request.groupId());
         OffsetTable current = group == null ? new OffsetTable() : group.getOffsets();
         budget.checkCapacity(
                 request.groupId(),

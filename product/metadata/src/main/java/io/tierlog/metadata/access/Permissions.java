@@ -82,6 +82,10 @@ public final class Permissions {
         return containsOperation(getGroupOperations(groupId), operation);
     }
 
+    public boolean allowsTransactionalId(String transactionalId, AclOperation operation) {
+        return containsOperation(computeOperations(ResourceType.TRANSACTIONAL_ID, transactionalId), operation);
+    }
+
     public boolean allowsCluster(AclOperation operation) {
         return containsOperation(getClusterOperations(), operation);
     }
@@ -114,6 +118,12 @@ public final class Permissions {
     public void requireGroup(String groupId, AclOperation operation) {
         if (!allowsGroup(groupId, operation)) {
             throw createRefusal(Errors.GROUP_AUTHORIZATION_FAILED, operation, "the group");
+        }
+    }
+
+    public void requireTransactionalId(String transactionalId, AclOperation operation) {
+        if (!allowsTransactionalId(transactionalId, operation)) {
+            throw createRefusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, operation, "the transactional id");
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tierlog.server.cluster;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
@@ -63,7 +64,9 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
             return groupLocator.findCoordinator(key);
         }
         if (keyType == CoordinatorType.TRANSACTION.id()) {
-            throw UnsupportedFeatures.createTransactionRefusal();
+            permissions.requireTransactionalId(key, AclOperation.DESCRIBE);
+            TransactionalWrite.validateId(key);
+            return groupLocator.findCoordinator(key);
         }
         throw keyType == CoordinatorType.SHARE.id()
                 ? UnsupportedFeatures.createShareGroupRefusal()

@@ -228,7 +228,8 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 maxBytes,
                 mayWait ? Math.clamp(request.maxWaitMs(), 0, MAX_WAIT_MS) : 0,
                 context.getVersion() >= FIRST_FOLLOWER_READ_VERSION,
-                request.rackId());
+                request.rackId(),
+                request.isolationLevel() == IsolationLevel.READ_COMMITTED.id());
     }
 
     private static boolean hasPartitions(MetadataImage image, FetchTopic requestTopic, boolean usesTopicIds) {

@@ -3,6 +3,7 @@ package io.tierlog.server.fetch;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.server.api.ImageQueries;
@@ -56,10 +57,17 @@ final class FetchResponseBuilder {
                 : new TopicKey(topicName, Uuid.ZERO_UUID);
         PartitionData partition = addPartition(topic, read.partitionId().index(), read.error())
                 .setHighWatermark(read.highWatermark())
-                .setLastStableOffset(read.highWatermark())
+                .setLastStableOffset(read.lastStableOffset())
                 .setLogStartOffset(read.logStartOffset())
                 .setPreferredReadReplica(read.preferredReplicaId())
                 .setRecords(new BufferRecords(read.records()));
+        for (AbortedTransaction aborted : read.abortedTransactions()) {
+            partition
+                    .abortedTransactions()
+                    .add(new FetchResponseData.AbortedTransaction()
+                            .setProducerId(aborted.producerId())
+                            .setFirstOffset(aborted.firstOffset()));
+        }
         LogPosition divergingPosition = read.divergingPosition();
         if (divergingPosition != null) {
             partition.divergingEpoch().setEpoch(divergingPosition.epoch()).setEndOffset(divergingPosition.endOffset());

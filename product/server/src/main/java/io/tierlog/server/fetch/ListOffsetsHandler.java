@@ -13,6 +13,7 @@ import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -23,7 +24,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** Answers ListOffsets. Without transactions, both isolation levels have the same answers. */
+/** Answers ListOffsets. */
 public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
     /** For requests that carry no timeout; below the clients' default request timeout. */
     private static final int DEFAULT_TIMEOUT_MS = 25_000;
@@ -96,6 +97,7 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
                 ImageQueries.requirePartition(image, topicName, partition.partitionIndex()),
                 partition.currentLeaderEpoch(),
                 timestamp,
+                request.data().isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
                 request.timeoutMs() > 0 ? request.timeoutMs() : DEFAULT_TIMEOUT_MS);
     }
 

@@ -3,9 +3,13 @@ package io.tierlog.server.group;
 import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.coordinator.TransactionService;
+import io.tierlog.coordinator.participant.ProducerIdentity;
+import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.coordinator.state.OffsetRequests;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardMetadata;
@@ -13,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
@@ -23,11 +28,14 @@ import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
 /** Answers OffsetCommit, OffsetFetch and OffsetDelete. */
 public final class OffsetHandlers {
@@ -46,6 +54,33 @@ public final class OffsetHandlers {
             RequestContext context, OffsetCommitRequest request) {
         OffsetCommitRequestData data = request.data();
         GroupCoordinator coordinator = access.accessGroup(context, data.groupId(), AclOperation.READ);
+        return commitAllowedTopics(context, data, coordinator::commitOffsets);
+    }
+
+    /** Answers TxnOffsetCommit. */
+    public CompletableFuture<TxnOffsetCommitResponseData> stageOffsets(
+            RequestContext context, TxnOffsetCommitRequest request) {
+        TxnOffsetCommitRequestData data = request.data();
+        context.getPermissions().requireTransactionalId(data.transactionalId(), AclOperation.WRITE);
+        TransactionService transactions =
+                access.accessGroup(context, data.groupId(), AclOperation.READ).getTransactions();
+        TransactionalWrite write = new TransactionalWrite(
+                data.transactionalId(), request.version() >= TransactionalCommits.FIRST_IMPLICIT_ADD_VERSION);
+        ProducerIdentity producer = new ProducerIdentity(data.producerId(), data.producerEpoch());
+        return commitAllowedTopics(
+                        context,
+                        TransactionalCommits.convertRequest(data),
+                        allowed -> transactions.stageOffsets(write, producer, allowed))
+                .thenApply(TransactionalCommits::convertResponse)
+                .exceptionally(failure -> {
+                    throw TransactionalCommits.translateRefusal(Failures.convertToRefusal(failure));
+                });
+    }
+
+    private CompletableFuture<OffsetCommitResponseData> commitAllowedTopics(
+            RequestContext context,
+            OffsetCommitRequestData data,
+            Function<OffsetCommitRequestData, CompletableFuture<OffsetCommitResponseData>> committer) {
         // The client may know a new topic or partition before this broker does.
         return metadata.refreshImageUnless(
                         image -> data.topics().stream().allMatch(topic -> hasPartitions(image, topic)))
@@ -68,12 +103,10 @@ public final class OffsetHandlers {
                                             .toList()));
                         }
                     }
-                    return coordinator
-                            .commitOffsets(data.setTopics(allowedTopics))
-                            .thenApply(response -> {
-                                response.topics().addAll(refusedTopics);
-                                return response;
-                            });
+                    return committer.apply(data.setTopics(allowedTopics)).thenApply(response -> {
+                        response.topics().addAll(refusedTopics);
+                        return response;
+                    });
                 });
     }
 
@@ -90,7 +123,7 @@ public final class OffsetHandlers {
                                         "The response has more than %d offsets".formatted(MAX_FETCHED_OFFSET_COUNT));
                             }
                             return access.accessGroup(context, group.groupId(), AclOperation.DESCRIBE)
-                                    .fetchOffsets(group)
+                                    .fetchOffsets(group, request.requireStable())
                                     .thenApplyAsync(
                                             result -> {
                                                 result.topics()

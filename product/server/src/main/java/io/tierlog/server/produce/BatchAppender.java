@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.LogService;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.participant.TransactionalWrite;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,15 @@ public final class BatchAppender {
     /** Returns the result of {@link LogService#appendBatch}. */
     @Nullable
     CompletableFuture<Void> appendBatch(
-            PartitionId partitionId, ByteBuf records, boolean waitsForIsr, int timeoutMs, PartitionAppend append) {
+            PartitionId partitionId,
+            ByteBuf records,
+            boolean waitsForIsr,
+            int timeoutMs,
+            @Nullable TransactionalWrite transaction,
+            PartitionAppend append) {
         try {
-            return logService.appendBatch(partitionId, LogPosition.NO_EPOCH, records, waitsForIsr, timeoutMs, append);
+            return logService.appendBatch(
+                    partitionId, LogPosition.NO_EPOCH, records, waitsForIsr, timeoutMs, transaction, append);
         } catch (RuntimeException | Error e) {
             // The log may be half changed, and Netty would only log an exception in a channel handler.
             fatalErrorHandler.accept(e);

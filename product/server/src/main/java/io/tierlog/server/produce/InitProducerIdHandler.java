@@ -6,9 +6,10 @@ import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardMetadata;
-import io.tierlog.server.api.UnsupportedFeatures;
+import io.tierlog.server.transaction.TransactionHandlers;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
@@ -20,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequest> {
     private final ShardMetadata metadata;
+    private final TransactionHandlers transactions;
     private final ArrayDeque<CompletableFuture<InitProducerIdResponseData>> waiters = new ArrayDeque<>();
     private long nextId;
     private long endId;
     private @Nullable ProducerIdBlock spareBlock;
     private boolean allocating;
 
-    public InitProducerIdHandler(ShardMetadata metadata) {
+    public InitProducerIdHandler(ShardMetadata metadata, TransactionHandlers transactions) {
+        this.transactions = transactions;
         this.metadata = metadata;
     }
 
@@ -56,7 +59,10 @@ public final class InitProducerIdHandler implements ApiHandler<InitProducerIdReq
     public CompletableFuture<InitProducerIdResponseData> handleRequest(
             RequestContext context, InitProducerIdRequest request) {
         if (request.data().transactionalId() != null) {
-            throw UnsupportedFeatures.createTransactionRefusal();
+            return transactions.initProducer(context, request);
+        }
+        if (!context.getPermissions().allowsWritingSomeTopic()) {
+            context.getPermissions().requireCluster(AclOperation.IDEMPOTENT_WRITE);
         }
         CompletableFuture<InitProducerIdResponseData> response = new CompletableFuture<>();
         waiters.addLast(response);

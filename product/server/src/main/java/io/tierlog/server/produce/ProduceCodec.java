@@ -33,6 +33,7 @@ final class ProduceCodec {
     static final short FIRST_SUPPORTED_VERSION = 3;
     static final short LAST_SUPPORTED_VERSION = 13;
     static final short FIRST_ZSTD_VERSION = 7;
+    static final short FIRST_IMPLICIT_ADD_VERSION = 12;
 
     private static final short FIRST_FLEXIBLE_VERSION = 9;
     private static final short FIRST_LEADER_HINT_VERSION = 10;
@@ -43,7 +44,8 @@ final class ProduceCodec {
     record TopicKey(@Nullable String name, @Nullable UUID topicId) {}
 
     /** The fields of a request other than its partitions. */
-    record Header(short version, int correlationId, boolean transactional, short acks, int timeoutMs) {}
+    record Header(
+            short version, int correlationId, @Nullable String transactionalId, short acks, int timeoutMs) {}
 
     private ProduceCodec() {}
 
@@ -57,8 +59,12 @@ final class ProduceCodec {
         int correlationId = frame.readInt();
         skipString(frame, false);
         skipTaggedFields(frame, flexible);
-        boolean transactional = version >= FIRST_SUPPORTED_VERSION && skipString(frame, flexible);
-        return new Header(version, correlationId, transactional, frame.readShort(), frame.readInt());
+        int idLength = version >= FIRST_SUPPORTED_VERSION ? readStringLength(frame, flexible) : -1;
+        if (idLength > Short.MAX_VALUE) {
+            throw new InvalidRequestException("Produce request has a transactional id with length=" + idLength);
+        }
+        String transactionalId = idLength < 0 ? null : frame.readString(idLength, StandardCharsets.UTF_8);
+        return new Header(version, correlationId, transactionalId, frame.readShort(), frame.readInt());
     }
 
     /** Returns the client id of a frame whose header {@link #readHeader} has accepted; {@code frameIndex} is where it starts. */
@@ -246,11 +252,8 @@ final class ProduceCodec {
         }
     }
 
-    /** Skips a nullable string and returns whether it was present. */
-    private static boolean skipString(ByteBuf frame, boolean flexible) {
-        int length = readStringLength(frame, flexible);
-        frame.skipBytes(Math.max(0, length));
-        return length >= 0;
+    private static void skipString(ByteBuf frame, boolean flexible) {
+        frame.skipBytes(Math.max(0, readStringLength(frame, flexible)));
     }
 
     private static int readNameLength(ByteBuf frame, boolean flexible) {

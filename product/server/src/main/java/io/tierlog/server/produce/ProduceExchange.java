@@ -3,11 +3,11 @@ package io.tierlog.server.produce;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ShardMetadata;
-import io.tierlog.server.api.UnsupportedFeatures;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class ProduceExchange extends Exchange {
     /** While the request waits between two slices, completes when {@link #pendingCount} has fallen to {@link #unstartedCount}. */
     private @Nullable CompletableFuture<Boolean> sliceCompletion;
 
+    private @Nullable TransactionalWrite transaction;
     private int unstartedCount;
     private int sliceBatchCount;
     private int sliceBytes;
@@ -220,7 +222,12 @@ public final class ProduceExchange extends Exchange {
             return null;
         }
         return appender.appendBatch(
-                partitionId, append.retainRecords(frame), header.acks() == ACKS_ALL, header.timeoutMs(), append);
+                partitionId,
+                append.retainRecords(frame),
+                header.acks() == ACKS_ALL,
+                header.timeoutMs(),
+                transaction,
+                append);
     }
 
     private void validateRequest(PartitionAppend append) {
@@ -233,8 +240,11 @@ public final class ProduceExchange extends Exchange {
             throw new RequestException(
                     Errors.INVALID_REQUIRED_ACKS, "acks=%d is not -1, 0 or 1".formatted(header.acks()));
         }
-        if (header.transactional()) {
-            throw UnsupportedFeatures.createTransactionRefusal();
+        String transactionalId = header.transactionalId();
+        if (transactionalId != null && transaction == null) {
+            permissions.requireTransactionalId(transactionalId, AclOperation.WRITE);
+            transaction = new TransactionalWrite(
+                    transactionalId, header.version() >= ProduceCodec.FIRST_IMPLICIT_ADD_VERSION);
         }
         if (header.version() < ProduceCodec.FIRST_ZSTD_VERSION && append.hasZstdRecords(frame)) {
             throw new RequestException(

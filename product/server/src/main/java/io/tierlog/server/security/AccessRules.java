@@ -52,11 +52,24 @@ public final class AccessRules {
                     DELETE_GROUPS -> {
                 // The handler checks each topic or group, because each has its own error in the response.
             }
-            case INIT_PRODUCER_ID -> requireProducer(permissions);
+            case INIT_PRODUCER_ID,
+                    ADD_PARTITIONS_TO_TXN,
+                    ADD_OFFSETS_TO_TXN,
+                    END_TXN,
+                    TXN_OFFSET_COMMIT,
+                    LIST_TRANSACTIONS,
+                    DESCRIBE_TRANSACTIONS,
+                    DESCRIBE_PRODUCERS -> {
+                // The handler checks the transactional id, the topics and the group.
+            }
             case DESCRIBE_LOG_DIRS, LIST_PARTITION_REASSIGNMENTS, DESCRIBE_ACLS, DESCRIBE_USER_SCRAM_CREDENTIALS ->
                 permissions.requireCluster(AclOperation.DESCRIBE);
-            case ELECT_LEADERS, ALTER_PARTITION_REASSIGNMENTS, CREATE_ACLS, DELETE_ACLS, ALTER_USER_SCRAM_CREDENTIALS ->
-                permissions.requireCluster(AclOperation.ALTER);
+            case ELECT_LEADERS,
+                    WRITE_TXN_MARKERS,
+                    ALTER_PARTITION_REASSIGNMENTS,
+                    CREATE_ACLS,
+                    DELETE_ACLS,
+                    ALTER_USER_SCRAM_CREDENTIALS -> permissions.requireCluster(AclOperation.ALTER);
             case DESCRIBE_CLIENT_QUOTAS -> permissions.requireCluster(AclOperation.DESCRIBE_CONFIGS);
             case ALTER_CLIENT_QUOTAS -> permissions.requireCluster(AclOperation.ALTER_CONFIGS);
             default ->
@@ -78,11 +91,5 @@ public final class AccessRules {
                     // That includes verification, which changes nothing but downloads whole histories.
                     default -> AclOperation.ALTER;
                 });
-    }
-
-    private static void requireProducer(Permissions permissions) {
-        if (!permissions.allowsWritingSomeTopic()) {
-            permissions.requireCluster(AclOperation.IDEMPOTENT_WRITE);
-        }
     }
 }

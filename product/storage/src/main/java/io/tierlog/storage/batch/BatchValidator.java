@@ -17,9 +17,6 @@ public final class BatchValidator {
 
     public static final int DECOMPRESSED_LIMIT_RATIO = 8;
 
-    private static final int TRANSACTIONAL_FLAG = 0x10;
-    private static final int CONTROL_FLAG = 0x20;
-
     private final RecordScanner scanner = new RecordScanner();
     private final CRC32C crc = new CRC32C();
     private int nullKeyCount;
@@ -132,12 +129,14 @@ public final class BatchValidator {
     }
 
     private static void checkAttributes(short attributes) {
-        if ((attributes & (TRANSACTIONAL_FLAG | CONTROL_FLAG)) != 0) {
-            throw createInvalidRecord(
-                    "Transactions are not supported: attributes=0x%04x mark a transactional or control batch"
-                            .formatted(attributes));
+        if ((attributes & RecordBatches.CONTROL_FLAG) != 0) {
+            throw createInvalidRecord("Only brokers write control batches: attributes=0x%04x".formatted(attributes));
         }
-        if ((attributes & ~(RecordBatches.CODEC_MASK | RecordBatches.LOG_APPEND_TIME_FLAG)) != 0) {
+        if ((attributes
+                        & ~(RecordBatches.CODEC_MASK
+                                | RecordBatches.TRANSACTIONAL_FLAG
+                                | RecordBatches.LOG_APPEND_TIME_FLAG))
+                != 0) {
             throw createInvalidRecord("The batch has unsupported attributes=0x%04x".formatted(attributes));
         }
     }
@@ -191,8 +190,8 @@ public final class BatchValidator {
     }
 
     private static void setTimestamp(ByteBuf records, int index, boolean isCreateTime, long maxTimestamp, CRC32C crc) {
-        int attributes =
-                RecordBatches.getCodecId(records, index) | (isCreateTime ? 0 : RecordBatches.LOG_APPEND_TIME_FLAG);
+        int attributes = (RecordBatches.getAttributes(records, index) & ~RecordBatches.LOG_APPEND_TIME_FLAG)
+                | (isCreateTime ? 0 : RecordBatches.LOG_APPEND_TIME_FLAG);
         if (attributes != RecordBatches.getAttributes(records, index)
                 || maxTimestamp != RecordBatches.getMaxTimestamp(records, index)) {
             records.setShort(index + RecordBatches.ATTRIBUTES_INDEX, attributes);

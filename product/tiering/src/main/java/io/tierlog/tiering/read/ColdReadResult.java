@@ -1,14 +1,18 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.tiering.limit.FairBudget;
+import java.util.List;
 
 /** The batches of a cold read, which count against the broker's cold read memory until they are taken or discarded. */
 public final class ColdReadResult {
     private final ByteBuf batches;
     private final FairBudget.Permit permit;
+    private final List<AbortedTransaction> abortedTransactions;
 
-    public ColdReadResult(ByteBuf batches, FairBudget.Permit permit) {
+    public ColdReadResult(ByteBuf batches, List<AbortedTransaction> abortedTransactions, FairBudget.Permit permit) {
+        this.abortedTransactions = abortedTransactions;
         this.batches = batches;
         this.permit = permit;
         permit.resize(batches.readableBytes());
@@ -19,6 +23,10 @@ public final class ColdReadResult {
         return batches;
     }
 
+    /** Returns the aborted transactions that overlap the batches of a stable read. */
+    public List<AbortedTransaction> getAbortedTransactions() {
+        return abortedTransactions;
+    }
     /** Releases the memory reservation, and passes the batches to the caller, who releases them. */
     public ByteBuf takeBatches() {
         permit.release();

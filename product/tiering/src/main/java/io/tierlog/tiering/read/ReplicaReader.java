@@ -13,6 +13,7 @@ import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.limit.FairBudget;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,9 +53,9 @@ public final class ReplicaReader {
         this.replica = replica;
     }
 
-    /** Implements {@code PartitionTiering.readBatches}. */
+    /** Implements {@code PartitionTiering.readBatches} and, with {@code stable}, {@code readStableBatches}. */
     public CompletableFuture<ColdReadResult> readBatches(
-            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
+            long offset, long limitOffset, int maxBytes, boolean remoteOnly, boolean stable, String clientKey) {
         int boundedMaxBytes = Math.min(maxBytes, coldReads.getMaxReadBytes());
         return retryRead(
                 isAbandoned -> {
@@ -65,21 +66,31 @@ public final class ReplicaReader {
                                             replica.getEventLoop(),
                                             () -> isAbandoned.getAsBoolean()
                                                             || local != (findLocalSegment(offset, remoteOnly) != null)
-                                                    ? CompletableFuture.<ByteBuf>failedFuture(new CancellationException(
-                                                            "The read was abandoned, or its tier has changed"))
-                                                    : attemptRead(
-                                                            offset,
-                                                            limitOffset,
-                                                            boundedMaxBytes,
-                                                            remoteOnly,
-                                                            clientKey,
-                                                            isAbandoned))
+                                                    ? CompletableFuture.<ColdReadResult>failedFuture(
+                                                            new CancellationException(
+                                                                    "The read was abandoned, or its tier has changed"))
+                                                    : createResult(
+                                                            attemptRead(
+                                                                    offset,
+                                                                    limitOffset,
+                                                                    boundedMaxBytes,
+                                                                    remoteOnly,
+                                                                    clientKey,
+                                                                    isAbandoned),
+                                                            stable
+                                                                    ? new AbortedTransactionLookup(
+                                                                            coldReads,
+                                                                            replica,
+                                                                            offset,
+                                                                            remoteOnly,
+                                                                            clientKey)
+                                                                    : null,
+                                                            permit))
                                     .whenComplete((_, error) -> {
                                         if (error != null) {
                                             permit.release();
                                         }
-                                    })
-                                    .thenApply(batches -> new ColdReadResult(batches, permit)));
+                                    }));
                 },
                 ColdReadResult::discardBatches);
     }
@@ -120,6 +131,19 @@ public final class ReplicaReader {
     /** Fails the pending reads, after the replica has been closed. */
     public void failPendingReads() {
         List.copyOf(pendingReads.values()).forEach(read -> read.completeExceptionally(createClosedException()));
+    }
+
+    private static CompletableFuture<ColdReadResult> createResult(
+            CompletableFuture<ByteBuf> read, @Nullable AbortedTransactionLookup lookup, FairBudget.Permit permit) {
+        return read.thenCompose(batches -> lookup == null
+                ? CompletableFuture.completedFuture(new ColdReadResult(batches, List.of(), permit))
+                : lookup.findTransactions(batches)
+                        .whenComplete((_, error) -> {
+                            if (error != null) {
+                                batches.release();
+                            }
+                        })
+                        .thenApply(aborted -> new ColdReadResult(batches, aborted, permit)));
     }
 
     private CompletableFuture<ByteBuf> attemptRead(

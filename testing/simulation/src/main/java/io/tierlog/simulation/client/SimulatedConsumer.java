@@ -185,14 +185,7 @@ public final class SimulatedConsumer {
     private static ReadSession.PartitionRead transferRead(ReadSession.PartitionRead read) {
         ByteBuf records = Unpooled.copiedBuffer(read.records());
         read.records().release();
-        return new ReadSession.PartitionRead(
-                read.partitionId(),
-                read.error(),
-                read.highWatermark(),
-                read.logStartOffset(),
-                records,
-                read.divergingPosition(),
-                read.preferredReplicaId());
+        return read.withRecords(records);
     }
 
     private void closeSession(Session current) {

@@ -1,0 +1,185 @@
+package io.tierlog.broker.write;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.broker.routing.ShardLink;
+import io.tierlog.broker.transaction.TransactionRouter;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.transaction.OpenTransaction;
+import io.tierlog.common.transaction.TransactionMarkers;
+import io.tierlog.coordinator.participant.Outcome;
+import io.tierlog.coordinator.participant.ProducerIdentity;
+import io.tierlog.coordinator.participant.TransactionParticipant;
+import io.tierlog.coordinator.participant.TransactionRequest;
+import io.tierlog.coordinator.participant.TransactionalWrite;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LogTransactions;
+import io.tierlog.storage.ProducerSummary;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the {@link TransactionParticipant} of one partition in one leader epoch to its log. Owned by the shard's event loop. */
+public final class PartitionTransactions implements TransactionParticipant.Log {
+    private static final int MARKER_TIMEOUT_MS = 5_000;
+
+    private final Clock clock;
+    private final ServedPartition partition;
+    private final LocalLog log;
+    private final TransactionRouter router;
+    private final LogTransactions index;
+    private final AppendQueue appendQueue;
+    private final ShardLink<AppendQueue> localLink;
+    private final Consumer<AppendOperation> markerWriter;
+    private final TransactionParticipant participant;
+
+    /** {@code markerWriter} appends within the call or throws, and completes the operation later. */
+    PartitionTransactions(
+            Clock clock,
+            EventLoop loop,
+            ServedPartition partition,
+            LocalLog log,
+            AppendQueue appendQueue,
+            TransactionRouter router,
+            Consumer<AppendOperation> markerWriter) {
+        this.clock = clock;
+        this.partition = partition;
+        this.log = log;
+        this.index = log.getTransactions();
+        this.appendQueue = appendQueue;
+        this.localLink = ShardLink.connectLoops(loop, loop, appendQueue);
+        this.markerWriter = markerWriter;
+        this.router = router;
+        this.participant = new TransactionParticipant(log.getPartitionId(), loop, this, router::getImage, router);
+        participant.resumeTransactions();
+    }
+
+    public CompletableFuture<TransactionRequest.Response> completeTransaction(Outcome outcome) {
+        return participant.completeTransaction(outcome);
+    }
+
+    public CompletableFuture<TransactionRequest.Response> abortTransaction(ProducerIdentity producer) {
+        return participant.abortTransaction(producer);
+    }
+
+    /** Returns the producers with an open transaction, oldest first. */
+    public List<ProducerSummary> listProducers(int maxCount) {
+        return index.listOpenTransactions(log.getEndOffset()).stream()
+                .limit(maxCount)
+                .map(open -> new ProducerSummary(open.producerId(), open.producerEpoch(), -1, -1, open.firstOffset()))
+                .toList();
+    }
+
+    /** Returns whether the batch may be appended now, or throws. Otherwise the operation is submitted again or fails later. */
+    boolean admitOperation(AppendOperation operation) {
+        ByteBuf batch = operation.getBatch();
+        long producerId = RecordBatches.getProducerId(batch, batch.readerIndex());
+        if (!RecordBatches.isTransactional(batch, batch.readerIndex())) {
+            if (index.findOpenTransaction(producerId) != null) {
+                throw new RequestException(
+                        Errors.INVALID_TXN_STATE,
+                        "producerId=%d has an open transaction, but its batch is not transactional"
+                                .formatted(producerId));
+            }
+            return true;
+        }
+        TransactionalWrite write = operation.getTransaction();
+        if (write == null || producerId < 0 || !operation.waitsForIsr()) {
+            throw new RequestException(
+                    Errors.INVALID_RECORD,
+                    "A transactional batch requires a transactional id, a producer id and acks=all");
+        }
+        ProducerIdentity producer =
+                new ProducerIdentity(producerId, RecordBatches.getProducerEpoch(batch, batch.readerIndex()));
+        try {
+            return participant.admitWrite(
+                    producer,
+                    write,
+                    () -> appendQueue.submitOperation(operation),
+                    refusal -> operation.failAppend(translateRefusal(refusal)));
+        } catch (RequestException refusal) {
+            throw translateRefusal(refusal);
+        }
+    }
+
+    void close() {
+        participant.close(partition.createNotLeaderException());
+    }
+
+    @Override
+    public @Nullable ProducerIdentity findOpenTransaction(long producerId) {
+        OpenTransaction open = index.findOpenTransaction(producerId);
+        return open == null ? null : getProducer(open);
+    }
+
+    @Override
+    public List<ProducerIdentity> listOpenTransactions() {
+        return index.listOpenTransactions(log.getEndOffset()).stream()
+                .map(PartitionTransactions::getProducer)
+                .toList();
+    }
+
+    @Override
+    public boolean isFirstWriteCommitted(long producerId) {
+        return getFirstOffset(producerId) < log.getHighWatermark();
+    }
+
+    @Override
+    public boolean precedesLostTail(long producerId) {
+        return getFirstOffset(producerId) < partition.getRemoteLog().findLostEndOffset()
+                && !Boolean.parseBoolean(
+                        partition.getTopic().config().explicitSettings().get("remote.ack.enable"));
+    }
+
+    @Override
+    public CompletableFuture<?> appendMarker(Outcome outcome) {
+        ProducerIdentity producer = outcome.producer();
+        // Coordinators are fenced by transaction numbers, so the marker's coordinator epoch is unused.
+        ByteBuf marker = TransactionMarkers.createMarker(
+                producer.producerId(),
+                (short) (producer.epoch() + (outcome.endsEpoch() ? 1 : 0)),
+                outcome.committed(),
+                0,
+                Math.max(0, clock.getWallClockMillis()));
+        if (!router.hasMarkerCapacity(marker.readableBytes())) {
+            throw new RequestException(Errors.KAFKA_STORAGE_ERROR, "The tail cache of %s is full".formatted(partition));
+        }
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        markerWriter.accept(new AppendOperation(
+                localLink,
+                log.getPartitionId(),
+                LogPosition.NO_EPOCH,
+                marker,
+                true,
+                false,
+                MARKER_TIMEOUT_MS,
+                null,
+                AppendCallback.completeFuture(result)));
+        return result;
+    }
+
+    private long getFirstOffset(long producerId) {
+        return Objects.requireNonNull(index.findOpenTransaction(producerId)).firstOffset();
+    }
+
+    private static ProducerIdentity getProducer(OpenTransaction open) {
+        return new ProducerIdentity(open.producerId(), open.producerEpoch());
+    }
+
+    /** Producers know only some of a coordinator's errors in a Produce response, and all of them retry NOT_ENOUGH_REPLICAS. */
+    private static RequestException translateRefusal(RequestException refusal) {
+        Errors error = switch (refusal.getError()) {
+            case PRODUCER_FENCED -> Errors.INVALID_PRODUCER_EPOCH;
+            case INVALID_TXN_STATE, INVALID_PRODUCER_ID_MAPPING, NOT_LEADER_OR_FOLLOWER -> refusal.getError();
+            default -> Errors.NOT_ENOUGH_REPLICAS;
+        };
+        return new RequestException(error, String.valueOf(refusal.getMessage()));
+    }
+}

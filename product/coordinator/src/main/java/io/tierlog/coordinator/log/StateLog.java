@@ -1,0 +1,53 @@
+package io.tierlog.coordinator.log;
+
+import io.tierlog.common.PartitionId;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One loaded partition of the offsets topic, as transactions write to it. Futures complete on the shard, and never after the
+ * state has been discarded. Owned by the shard.
+ */
+public final class StateLog {
+    private final LogChannel channel;
+    private final LogWriter writer;
+    private final LeadershipConfirmer confirmer;
+
+    public StateLog(LogChannel channel, LogWriter writer, LeadershipConfirmer confirmer) {
+        this.channel = channel;
+        this.writer = writer;
+        this.confirmer = confirmer;
+    }
+
+    public PartitionId getPartitionId() {
+        return channel.getPartitionId();
+    }
+
+    /** See {@link RemoteLog#findLostEndOffset}. */
+    public long findLostEndOffset() {
+        return channel.getRemoteLog().findLostEndOffset();
+    }
+
+    public void writeRecord(GroupRecord record) {
+        writer.writeRecord(record);
+    }
+
+    /** Completes when every record written so far is committed and, with {@code remoteAck}, in the bucket. */
+    public CompletableFuture<Void> awaitCommit(boolean remoteAck) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        Runnable complete = () -> result.complete(null);
+        writer.awaitCommit(remoteAck ? () -> channel.awaitUpload(result) : complete);
+        return result;
+    }
+
+    /** Completes when the leader epoch is proven to have been current after this call. */
+    public CompletableFuture<Void> confirmLeadership() {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        confirmer.awaitConfirmation(() -> result.complete(null));
+        return result;
+    }
+
+    /** Runs {@code task} unless the state has been discarded. */
+    public void runTask(Runnable task) {
+        channel.runTask(task);
+    }
+}

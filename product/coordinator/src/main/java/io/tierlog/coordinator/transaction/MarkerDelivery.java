@@ -1,0 +1,95 @@
+package io.tierlog.coordinator.transaction;
+
+import io.tierlog.common.Backoff;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Timer;
+import io.tierlog.coordinator.log.StateLog;
+import io.tierlog.coordinator.participant.Outcome;
+import io.tierlog.coordinator.participant.TransactionRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Sends each decision to its participants until all have confirmed it, and wakes the requests that wait for that. Owned by the shard. */
+final class MarkerDelivery {
+    private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+    private final TransactionHost host;
+    private final StateLog log;
+    private final RandomGenerator random;
+    private final Consumer<TransactionalId> completionListener;
+    private final Map<TransactionalId, CompletableFuture<Void>> waitingRequests = new HashMap<>();
+
+    MarkerDelivery(
+            TransactionHost host, StateLog log, RandomGenerator random, Consumer<TransactionalId> completionListener) {
+        this.host = host;
+        this.log = log;
+        this.random = random;
+        this.completionListener = completionListener;
+    }
+
+    /** Starts the delivery of {@code decision}, which has been written, as soon as it is durable. */
+    void deliverDecision(TransactionalId id, TransactionalId.Decision decision) {
+        repeatUntilSuccess(() -> log.awaitCommit(decision.outcome().remoteAck()), createBackoff(), () -> {
+            for (PartitionId participant : List.copyOf(decision.pendingParticipants())) {
+                repeatUntilSuccess(
+                        () -> sendMarker(participant, decision.outcome()),
+                        createBackoff(),
+                        () -> confirmMarker(id, decision, participant));
+            }
+        });
+    }
+
+    /** Completes when a decision of {@code id} has been delivered, or after {@link #MAX_WAIT}. */
+    CompletableFuture<Void> awaitDelivery(TransactionalId id) {
+        return waitingRequests.computeIfAbsent(id, _ -> {
+            CompletableFuture<Void> delivery = new CompletableFuture<>();
+            Timer timer = host.getEventLoop().schedule(MAX_WAIT, () -> log.runTask(() -> wakeRequests(id)));
+            delivery.thenRun(timer::cancel);
+            return delivery;
+        });
+    }
+
+    /** A participant was in this coordinator's or an earlier one's image, so one that is missing has been deleted. */
+    private CompletableFuture<?> sendMarker(PartitionId participant, Outcome outcome) {
+        return host.getImage().getPartition(participant) == null
+                ? CompletableFuture.completedFuture(null)
+                : host.sendRequest(new TransactionRequest.Complete(participant, outcome));
+    }
+
+    private void confirmMarker(TransactionalId id, TransactionalId.Decision decision, PartitionId participant) {
+        decision.pendingParticipants().remove(participant);
+        if (!decision.isPending()) {
+            completionListener.accept(id);
+            wakeRequests(id);
+        }
+    }
+
+    private void wakeRequests(TransactionalId id) {
+        CompletableFuture<Void> delivery = waitingRequests.remove(id);
+        if (delivery != null) {
+            delivery.complete(null);
+        }
+    }
+
+    private Backoff createBackoff() {
+        return new Backoff(Duration.ofMillis(10), Duration.ofMillis(500), random);
+    }
+
+    /** Unlike {@link Futures#retryOperation}, it starts no attempt after the state has been discarded. */
+    private void repeatUntilSuccess(Supplier<CompletableFuture<?>> attempt, Backoff backoff, Runnable onSuccess) {
+        EventLoop loop = host.getEventLoop();
+        loop.handleCompletion(
+                attempt.get(),
+                _ -> log.runTask(onSuccess),
+                _ -> loop.schedule(
+                        backoff.computeNextDelay(),
+                        () -> log.runTask(() -> repeatUntilSuccess(attempt, backoff, onSuccess))));
+    }
+}

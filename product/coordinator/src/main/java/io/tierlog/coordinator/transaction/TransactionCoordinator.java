@@ -1,0 +1,431 @@
+package io.tierlog.coordinator.transaction;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.log.StateLog;
+import io.tierlog.coordinator.membership.Deadline;
+import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.participant.Outcome;
+import io.tierlog.coordinator.participant.ProducerIdentity;
+import io.tierlog.coordinator.participant.TransactionRequest;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.Topic;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides the transactions of one partition of the offsets topic. A request changes the state at once, and the caller holds its
+ * response back until the records are committed. Refusals are thrown before any change. Owned by the shard.
+ */
+public final class TransactionCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(TransactionCoordinator.class);
+
+    /** The delivery of markers is recorded only if no other record of the id follows, because repeating it is harmless. */
+    private static final long DELIVERY_RECORD_DELAY_MS = 1_000;
+
+    private static final long ABORT_RETRY_MS = 500;
+
+    /** The cluster time of an image can be this much behind, which must not shorten a timeout. */
+    private static final long CLUSTER_TIME_LAG_MS = 10_000;
+
+    private final TransactionConfig config;
+    private final Clock clock;
+    private final TransactionHost host;
+    private final StateLog log;
+    private final TransactionTable table;
+    private final Deadlines deadlines;
+    private final TransactionMetrics metrics;
+    private final ProducerIdPool producerIds;
+    private final MarkerDelivery markers;
+    private final Map<TransactionalId, Deadline> deadlinesById = new HashMap<>();
+
+    public TransactionCoordinator(
+            NodeEnvironment environment,
+            TransactionConfig config,
+            TransactionHost host,
+            StateLog log,
+            TransactionTable table,
+            Deadlines deadlines,
+            TransactionMetrics metrics) {
+        this.config = config;
+        this.clock = environment.clock();
+        this.host = host;
+        this.log = log;
+        this.table = table;
+        this.deadlines = deadlines;
+        this.metrics = metrics;
+        this.producerIds = new ProducerIdPool(host, log);
+        this.markers = new MarkerDelivery(host, log, environment.random(), id -> {
+            if (!id.isOpen()) {
+                setDeadline(id, DELIVERY_RECORD_DELAY_MS);
+            }
+        });
+    }
+
+    /** Continues the deliveries and the timeouts after a load. */
+    public void resumeTransactions() {
+        for (TransactionalId id : table.listIds()) {
+            if (mayHaveLostRecords(id)) {
+                // The next checkpoint stores this value, and removes the gap from the lost ranges.
+                id.lostEndOffset = -1;
+            }
+            id.decisions.stream()
+                    .filter(TransactionalId.Decision::isPending)
+                    .forEach(decision -> markers.deliverDecision(id, decision));
+            if (id.isOpen() && mayHaveLostRecords(id) && !id.remoteAck) {
+                metrics.unknownOutcomes().increment();
+                LOG.warn(
+                        "Aborting the transaction of transactionalId={}, whose decision may be in the lost tail of partition={}",
+                        id.name,
+                        log.getPartitionId());
+                decideTransaction(id, false, id.producer);
+            } else if (id.isOpen()) {
+                long elapsedMs = host.getImage().clusterTimeMs() - id.changeTimeMs - CLUSTER_TIME_LAG_MS;
+                setDeadline(id, id.timeoutMs - Math.clamp(elapsedMs, 0, id.timeoutMs));
+            }
+        }
+    }
+
+    public void expireIds() {
+        long expiredTimeMs =
+                host.getImage().clusterTimeMs() - config.idExpiration().toMillis();
+        table.listIds().stream()
+                .filter(id -> id.changeTimeMs <= expiredTimeMs
+                        && !id.isOpen()
+                        && !id.hasPendingDecision()
+                        && !deadlinesById.containsKey(id))
+                .forEach(table::expireId);
+    }
+
+    /**
+     * Fences the earlier producers of {@code name}, and returns the new identity when their transactions have ended.
+     *
+     * @param expected the identity of a producer that only needs a new epoch, or {@link ProducerIdentity#NONE}
+     */
+    public CompletableFuture<ProducerIdentity> initProducer(String name, int timeoutMs, ProducerIdentity expected) {
+        if (timeoutMs <= 0 || timeoutMs > config.maxTimeout().toMillis()) {
+            throw new RequestException(
+                    Errors.INVALID_TRANSACTION_TIMEOUT,
+                    "transaction.timeout.ms=%d is outside [1, transaction.max.timeout.ms=%d]"
+                            .formatted(timeoutMs, config.maxTimeout().toMillis()));
+        }
+        CompletableFuture<Void> allocation =
+                table.findId(name) == null ? producerIds.awaitId() : CompletableFuture.completedFuture(null);
+        return allocation.thenCompose(_ -> {
+            TransactionalId id = replaceProducer(name, timeoutMs, expected);
+            ProducerIdentity producer = id.producer;
+            return awaitMarkers(id, () -> !id.hasPendingDecision(), () -> CompletableFuture.completedFuture(producer));
+        });
+    }
+
+    /** Adds participants to the transaction of {@code producer}, which begins if none is open, and returns its number. */
+    public CompletableFuture<Long> addParticipants(
+            String name, ProducerIdentity producer, List<PartitionId> partitionIds) {
+        TransactionalId id = requireProducer(name, producer);
+        if (!id.isOpen() && mayHaveLostRecords(id)) {
+            throw createFencedException(id, producer);
+        }
+        if (!id.isOpen() && !id.allowsNextTransaction()) {
+            return awaitMarkers(id, id::allowsNextTransaction, () -> addParticipants(name, producer, partitionIds));
+        }
+        List<GroupRecord.Participant> added = partitionIds.stream()
+                .distinct()
+                .filter(partitionId -> !id.participants.containsKey(partitionId))
+                .map(this::createParticipant)
+                .toList();
+        if (added.isEmpty()) {
+            return confirmState(id, id.number);
+        }
+        table.checkCapacity(name, (long) added.size() * TransactionalId.PARTICIPANT_BYTES);
+        if (!id.isOpen()) {
+            id.startWallClockMs = Math.max(0, clock.getWallClockMillis());
+            id.changeTimeMs = host.getImage().clusterTimeMs();
+            setDeadline(id, id.timeoutMs);
+        }
+        table.addParticipants(id, added, partitionIds.stream().anyMatch(this::hasRemoteAck));
+        return awaitUpload(id, id.number);
+    }
+
+    /** Handles {@link TransactionRequest.Enlist}. */
+    public CompletableFuture<TransactionRequest.Response> enlistParticipant(TransactionRequest.Enlist request) {
+        String name = request.write().transactionalId();
+        TransactionalId id = requireProducer(name, request.producer());
+        if (!request.write().addsParticipant() && !id.participants.containsKey(request.participant())) {
+            throw new RequestException(
+                    Errors.INVALID_TXN_STATE,
+                    "partition=%s is not part of an open transaction of transactionalId=%s"
+                            .formatted(request.participant(), name));
+        }
+        return addParticipants(name, request.producer(), List.of(request.participant()))
+                .thenApply(number -> new TransactionRequest.Response(name, number, null));
+    }
+
+    /** Decides the open transaction, and returns the identity for the next one, which has a new epoch if {@code endsEpoch}. */
+    public CompletableFuture<ProducerIdentity> endTransaction(
+            String name, ProducerIdentity producer, boolean commit, boolean endsEpoch) {
+        TransactionalId known = table.findId(name);
+        if (known != null && isRepeatedEnd(known, producer, commit, endsEpoch)) {
+            return confirmState(known, known.producer);
+        }
+        TransactionalId id = requireProducer(name, producer);
+        // With KIP-890 a client cannot know whether a failed write has begun its transaction.
+        if (!id.isOpen() && (commit || !endsEpoch)) {
+            throw new RequestException(
+                    Errors.INVALID_TXN_STATE, "transactionalId=%s has no open transaction".formatted(name));
+        }
+        if (!commit || !id.remoteAck) {
+            return endOpenTransaction(id, commit, endsEpoch);
+        }
+        long number = id.number;
+        return persistStagedOffsets(id)
+                .thenCompose(_ -> id.producer.equals(producer) && id.number == number
+                        ? endOpenTransaction(id, true, endsEpoch)
+                        : CompletableFuture.failedFuture(createBusyException(id)));
+    }
+
+    /** Handles {@link TransactionRequest.Resolve}. A transaction of which this coordinator knows nothing is aborted. */
+    public CompletableFuture<TransactionRequest.Response> resolveTransaction(TransactionRequest.Resolve request) {
+        TransactionalId id = table.findOwner(request.producer().producerId());
+        if (id != null
+                && id.producer.equals(request.producer())
+                && id.participants.containsKey(request.participant())
+                && (request.number() == TransactionRequest.UNKNOWN_NUMBER || request.number() == id.number)) {
+            long number = id.number;
+            Outcome outcome = request.cause() == TransactionRequest.Cause.ROUTINE
+                    ? null
+                    : abortAndFence(id, "cause=" + request.cause());
+            return confirmState(id, new TransactionRequest.Response(id.name, number, outcome));
+        }
+        if (id != null) {
+            for (TransactionalId.Decision decision : id.decisions) {
+                if (isDecisionOf(request, id, decision)) {
+                    return confirmState(
+                            id,
+                            new TransactionRequest.Response(
+                                    id.name, decision.outcome().number(), decision.outcome()));
+                }
+            }
+        }
+        // Otherwise the participant has had its marker since it sent the request, and ignores the response.
+        if (request.cause() == TransactionRequest.Cause.LOST_TAIL || id == null || mayHaveLostRecords(id)) {
+            metrics.unknownOutcomes().increment();
+        }
+        Outcome abort = new Outcome(request.producer(), TransactionRequest.UNKNOWN_NUMBER, false, false, false);
+        return log.confirmLeadership().thenApply(_ -> new TransactionRequest.Response("", abort.number(), abort));
+    }
+
+    /** Returns whether {@code decision} is certain to be about the transaction that is open in the sender of {@code request}. */
+    private boolean isDecisionOf(
+            TransactionRequest.Resolve request, TransactionalId id, TransactionalId.Decision decision) {
+        Outcome outcome = decision.outcome();
+        if (!outcome.producer().equals(request.producer())) {
+            return false;
+        }
+        if (request.number() != TransactionRequest.UNKNOWN_NUMBER) {
+            return request.number() == outcome.number();
+        }
+        boolean pending = decision.pendingParticipants().contains(request.participant());
+        boolean participantIntact = request.cause() != TransactionRequest.Cause.LOST_TAIL
+                || (outcome.remoteAck() && isOffsetsPartition(request.participant()));
+        boolean excludesEarlier = outcome.number() == 0 || (pending && participantIntact);
+        boolean excludesLater = outcome.endsEpoch() || (pending && (outcome.remoteAck() || !mayHaveLostRecords(id)));
+        return excludesEarlier && excludesLater;
+    }
+
+    private TransactionalId replaceProducer(String name, int timeoutMs, ProducerIdentity expected) {
+        TransactionalId id = table.findId(name);
+        if (id == null) {
+            id = new TransactionalId(name);
+            table.checkCapacity(name, id.estimateBytes());
+        } else if (!expected.equals(ProducerIdentity.NONE) && !expected.equals(id.producer)) {
+            if (!expected.equals(id.predecessor) || mayHaveLostRecords(id)) {
+                throw createFencedException(id, expected);
+            }
+            return id;
+        } else if (!id.isOpen() && id.hasPendingDecision() && mayHaveLostRecords(id)) {
+            // Participants must resolve these decisions while the loss is still known.
+            throw createBusyException(id);
+        }
+        // Partitions may have seen later epochs of the old id than a coordinator that has lost its tail.
+        ProducerIdentity next = id.producer.equals(ProducerIdentity.NONE) || mayHaveLostRecords(id)
+                ? producerIds.takeIdentity()
+                : createNextEpoch(id);
+        if (id.isOpen()) {
+            decideTransaction(id, false, next);
+        }
+        id.producer = next;
+        id.predecessor = expected;
+        id.number = 0;
+        id.timeoutMs = timeoutMs;
+        id.startWallClockMs = -1;
+        id.changeTimeMs = host.getImage().clusterTimeMs();
+        id.lostEndOffset = log.findLostEndOffset();
+        table.writeId(id);
+        return id;
+    }
+
+    private CompletableFuture<ProducerIdentity> endOpenTransaction(
+            TransactionalId id, boolean commit, boolean endsEpoch) {
+        ProducerIdentity producer = id.producer;
+        if (commit
+                && id.participants.entrySet().stream()
+                        .anyMatch(entry -> hasLostWrites(entry.getKey(), entry.getValue()))) {
+            abortAndFence(id, "a participant has lost its tail");
+            throw createFencedException(id, producer);
+        }
+        decideTransaction(id, commit, endsEpoch ? createNextEpoch(id) : producer);
+        return awaitUpload(id, id.producer);
+    }
+
+    private static boolean isRepeatedEnd(
+            TransactionalId id, ProducerIdentity producer, boolean commit, boolean endsEpoch) {
+        Outcome last = id.decisions.isEmpty() ? null : id.decisions.getLast().outcome();
+        return last != null
+                && last.producer().equals(producer)
+                && last.committed() == commit
+                && (producer.equals(id.predecessor)
+                        || (producer.equals(id.producer) && !id.isOpen() && (commit || !endsEpoch)));
+    }
+
+    private Outcome abortAndFence(TransactionalId id, String reason) {
+        Outcome outcome = decideTransaction(id, false, createNextEpoch(id));
+        LOG.info("Aborted the transaction of {}: {}", outcome.producer(), reason);
+        return outcome;
+    }
+
+    private Outcome decideTransaction(TransactionalId id, boolean commit, ProducerIdentity nextProducer) {
+        TransactionalId.Decision decision = id.decideTransaction(commit, nextProducer);
+        id.changeTimeMs = host.getImage().clusterTimeMs();
+        table.writeId(id);
+        (commit ? metrics.commits() : metrics.aborts()).increment();
+        markers.deliverDecision(id, decision);
+        return decision.outcome();
+    }
+
+    private ProducerIdentity createNextEpoch(TransactionalId id) {
+        return id.producer.epoch() >= config.maxProducerEpoch()
+                ? producerIds.takeIdentity()
+                : new ProducerIdentity(id.producer.producerId(), (short) (id.producer.epoch() + 1));
+    }
+
+    private void setDeadline(TransactionalId id, long timeoutMs) {
+        deadlinesById
+                .computeIfAbsent(id, _ -> deadlines.createDeadline(() -> onDeadline(id)))
+                .setTimeout(timeoutMs);
+    }
+
+    private void onDeadline(TransactionalId id) {
+        deadlinesById.remove(id);
+        if (!id.isOpen()) {
+            table.writeId(id);
+            return;
+        }
+        try {
+            abortAndFence(id, "it exceeded transaction.timeout.ms=" + id.timeoutMs);
+            metrics.timeouts().increment();
+        } catch (RequestException _) {
+            setDeadline(id, ABORT_RETRY_MS);
+        }
+    }
+
+    /** Continues with {@code next} as soon as {@code condition} holds, or fails with a retriable error. */
+    private <T> CompletableFuture<T> awaitMarkers(
+            TransactionalId id, BooleanSupplier condition, Supplier<CompletableFuture<T>> next) {
+        return condition.getAsBoolean()
+                ? next.get()
+                : markers.awaitDelivery(id)
+                        .thenCompose(_ -> condition.getAsBoolean()
+                                ? next.get()
+                                : CompletableFuture.failedFuture(createBusyException(id)));
+    }
+
+    private CompletableFuture<Void> persistStagedOffsets(TransactionalId id) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        host.getEventLoop()
+                .handleCompletion(
+                        CompletableFuture.allOf(id.participants.keySet().stream()
+                                .filter(this::isOffsetsPartition)
+                                .map(participant -> host.sendRequest(new TransactionRequest.Persist(participant)))
+                                .toArray(CompletableFuture<?>[]::new)),
+                        _ -> log.runTask(() -> result.complete(null)),
+                        _ -> result.completeExceptionally(createBusyException(id)));
+        return result;
+    }
+
+    /** Returns a result that was only read, so that no append proves that this coordinator is current. */
+    private <T> CompletableFuture<T> confirmState(TransactionalId id, T result) {
+        return log.confirmLeadership().thenCombine(awaitUpload(id, result), (_, _) -> result);
+    }
+
+    private <T> CompletableFuture<T> awaitUpload(TransactionalId id, T result) {
+        return id.needsUpload()
+                ? log.awaitCommit(true).thenApply(_ -> result)
+                : CompletableFuture.completedFuture(result);
+    }
+
+    private TransactionalId requireProducer(String name, ProducerIdentity producer) {
+        TransactionalId id = table.findId(name);
+        if (id == null) {
+            throw new RequestException(
+                    Errors.INVALID_PRODUCER_ID_MAPPING,
+                    "transactionalId=%s does not exist, or has expired".formatted(name));
+        }
+        if (!id.producer.equals(producer)) {
+            throw createFencedException(id, producer);
+        }
+        return id;
+    }
+
+    private GroupRecord.Participant createParticipant(PartitionId partitionId) {
+        Partition partition = host.getImage().getPartition(partitionId);
+        if (partition == null) {
+            throw new RequestException(
+                    Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
+        }
+        return new GroupRecord.Participant(partitionId, partition.remoteLog().findLostEndOffset());
+    }
+
+    private boolean mayHaveLostRecords(TransactionalId id) {
+        return id.lostEndOffset < log.findLostEndOffset();
+    }
+
+    private boolean hasLostWrites(PartitionId partitionId, long knownLostEndOffset) {
+        Partition partition = host.getImage().getPartition(partitionId);
+        return partition != null
+                && partition.remoteLog().findLostEndOffset() > knownLostEndOffset
+                && !hasRemoteAck(partitionId);
+    }
+
+    private boolean hasRemoteAck(PartitionId partitionId) {
+        Topic topic = host.getImage().getTopic(partitionId.topicId());
+        return topic != null
+                && Boolean.parseBoolean(topic.config().explicitSettings().get("remote.ack.enable"));
+    }
+
+    private boolean isOffsetsPartition(PartitionId partitionId) {
+        return partitionId.topicId().equals(log.getPartitionId().topicId());
+    }
+
+    private static RequestException createFencedException(TransactionalId id, ProducerIdentity producer) {
+        return new RequestException(
+                Errors.PRODUCER_FENCED,
+                "%s of transactionalId=%s has been fenced by another producer, a timeout or a recovery"
+                        .formatted(producer, id.name));
+    }
+
+    private static RequestException createBusyException(TransactionalId id) {
+        return new RequestException(
+                Errors.CONCURRENT_TRANSACTIONS,
+                "A transaction of transactionalId=%s is still ending".formatted(id.name));
+    }
+}

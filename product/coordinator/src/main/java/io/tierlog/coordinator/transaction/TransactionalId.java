@@ -1,0 +1,176 @@
+package io.tierlog.coordinator.transaction;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.participant.Outcome;
+import io.tierlog.coordinator.participant.ProducerIdentity;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.TransactionState;
+
+/** The state of one transactional id: its producer, its open transaction and its latest decisions. It performs no I/O. */
+final class TransactionalId {
+    static final int PARTICIPANT_BYTES = 160;
+    private static final int OVERHEAD_BYTES = 1024;
+
+    /** A decided transaction, and the participants that have not confirmed its marker. */
+    record Decision(Outcome outcome, Set<PartitionId> pendingParticipants) {
+        boolean isPending() {
+            return !pendingParticipants.isEmpty();
+        }
+    }
+
+    final String name;
+    ProducerIdentity producer = ProducerIdentity.NONE;
+
+    /** The identity that may obtain {@link #producer} by repeating its request, because no other instance has replaced it. */
+    ProducerIdentity predecessor = ProducerIdentity.NONE;
+
+    /** The {@link Outcome#number} of the open or the next transaction. */
+    long number;
+
+    int timeoutMs;
+    long startWallClockMs = -1;
+
+    /** The cluster time at which the open transaction began, or else that of the last request. */
+    long changeTimeMs;
+
+    /** Whether the open transaction includes a topic with {@code remote.ack.enable}. */
+    boolean remoteAck;
+
+    /** The {@link RemoteLog#findLostEndOffset} of the coordinator's partition when the producer got its id; -1 after a loss. */
+    long lostEndOffset;
+
+    /** Those of the open transaction, with their {@link RemoteLog#findLostEndOffset} when they were added. */
+    final Map<PartitionId, Long> participants = new LinkedHashMap<>();
+
+    /** The pending decisions and the last one, oldest first. */
+    final List<Decision> decisions = new ArrayList<>(2);
+
+    TransactionalId(String name) {
+        this.name = name;
+    }
+
+    static TransactionalId fromRecord(GroupRecord.TransactionChanged record) {
+        TransactionalId id = new TransactionalId(record.transactionalId());
+        id.producer = record.producer();
+        id.predecessor = record.predecessor();
+        id.number = record.number();
+        id.timeoutMs = record.timeoutMs();
+        id.startWallClockMs = record.startWallClockMs();
+        id.changeTimeMs = record.clusterTimeMs();
+        id.lostEndOffset = record.lostEndOffset();
+        id.addParticipants(record.participants(), record.remoteAck());
+        record.decisions()
+                .forEach(decision -> id.decisions.add(
+                        new Decision(decision.outcome(), new LinkedHashSet<>(decision.pendingParticipants()))));
+        return id;
+    }
+
+    GroupRecord.TransactionChanged toRecord() {
+        return new GroupRecord.TransactionChanged(
+                name,
+                producer,
+                predecessor,
+                number,
+                timeoutMs,
+                startWallClockMs,
+                changeTimeMs,
+                lostEndOffset,
+                remoteAck,
+                participants.entrySet().stream()
+                        .map(entry -> new GroupRecord.Participant(entry.getKey(), entry.getValue()))
+                        .toList(),
+                decisions.stream()
+                        .map(decision -> new GroupRecord.TransactionDecision(
+                                decision.outcome(), List.copyOf(decision.pendingParticipants())))
+                        .toList());
+    }
+
+    boolean isOpen() {
+        return !participants.isEmpty();
+    }
+
+    boolean hasPendingDecision() {
+        return decisions.stream().anyMatch(Decision::isPending);
+    }
+
+    /** Returns whether a response must wait until the bucket has this state. */
+    boolean needsUpload() {
+        return remoteAck
+                || decisions.stream()
+                        .anyMatch(decision ->
+                                decision.isPending() && decision.outcome().remoteAck());
+    }
+
+    /** A transaction may overlap the markers of one earlier transaction, if participants can distinguish the two by their epochs. */
+    boolean allowsNextTransaction() {
+        List<Decision> pending = decisions.stream().filter(Decision::isPending).toList();
+        return pending.isEmpty()
+                || (pending.size() == 1 && pending.getFirst().outcome().endsEpoch());
+    }
+
+    void addParticipants(List<GroupRecord.Participant> added, boolean hasRemoteAck) {
+        added.forEach(participant -> participants.put(participant.partitionId(), participant.lostEndOffset()));
+        remoteAck |= hasRemoteAck;
+    }
+
+    /** Ends the open transaction, which may be empty. The next one belongs to {@code nextProducer}. */
+    Decision decideTransaction(boolean committed, ProducerIdentity nextProducer) {
+        boolean endsEpoch = !nextProducer.equals(producer);
+        Decision decision = new Decision(
+                new Outcome(producer, number, committed, endsEpoch, remoteAck),
+                new LinkedHashSet<>(participants.keySet()));
+        decisions.removeIf(earlier -> !earlier.isPending());
+        decisions.add(decision);
+        participants.clear();
+        remoteAck = false;
+        number = endsEpoch ? 0 : number + 1;
+        predecessor = endsEpoch ? producer : ProducerIdentity.NONE;
+        producer = nextProducer;
+        return decision;
+    }
+
+    /** Returns the ids under which participants may have an open transaction. */
+    List<Long> listProducerIds() {
+        return Stream.concat(
+                        Stream.of(producer),
+                        decisions.stream().map(decision -> decision.outcome().producer()))
+                .map(ProducerIdentity::producerId)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the participants that have, or may have, an open transaction. */
+    List<PartitionId> listParticipants() {
+        return Stream.concat(
+                        participants.keySet().stream(),
+                        decisions.stream().flatMap(decision -> decision.pendingParticipants().stream()))
+                .distinct()
+                .toList();
+    }
+
+    TransactionState getState() {
+        if (isOpen() || startWallClockMs < 0) {
+            return isOpen() ? TransactionState.ONGOING : TransactionState.EMPTY;
+        }
+        boolean committed = decisions.getLast().outcome().committed();
+        if (hasPendingDecision()) {
+            return committed ? TransactionState.PREPARE_COMMIT : TransactionState.PREPARE_ABORT;
+        }
+        return committed ? TransactionState.COMPLETE_COMMIT : TransactionState.COMPLETE_ABORT;
+    }
+
+    long estimateBytes() {
+        long participantCount = participants.size();
+        for (Decision decision : decisions) {
+            participantCount += decision.pendingParticipants().size();
+        }
+        return OVERHEAD_BYTES + 2L * name.length() + participantCount * PARTICIPANT_BYTES;
+    }
+}

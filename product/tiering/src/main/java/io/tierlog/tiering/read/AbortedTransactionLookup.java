@@ -1,0 +1,77 @@
+package io.tierlog.tiering.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.Futures;
+import io.tierlog.common.transaction.AbortedTransaction;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.context.TieringInputs;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Finds the aborted transactions of one attempt of a cold read. Markers in the local log come from its index, and earlier ones
+ * from the chain that the attempt reads, because a compaction may replace objects meanwhile. Created on the shard's event loop.
+ */
+final class AbortedTransactionLookup {
+    private final ColdReads coldReads;
+    private final TieringInputs replica;
+    private final RemoteChain chain;
+    private final long startOffset;
+    private final boolean remoteOnly;
+    private final String clientKey;
+
+    AbortedTransactionLookup(
+            ColdReads coldReads, TieringInputs replica, long startOffset, boolean remoteOnly, String clientKey) {
+        this.coldReads = coldReads;
+        this.replica = replica;
+        this.chain = replica.getChain();
+        this.startOffset = startOffset;
+        this.remoteOnly = remoteOnly;
+        this.clientKey = clientKey;
+    }
+
+    /** Returns the transactions that overlap {@code batches}. Called on any thread. */
+    CompletableFuture<List<AbortedTransaction>> findTransactions(ByteBuf batches) {
+        if (!hasTransactionalBatch(batches)) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        OffsetRange range = new OffsetRange(startOffset, RecordBatches.findEndOffset(batches));
+        return remoteOnly
+                ? coldReads.findAbortedTransactions(chain, range, Long.MAX_VALUE, clientKey)
+                : Futures.startOn(replica.getEventLoop(), () -> searchBothTiers(range));
+    }
+
+    private CompletableFuture<List<AbortedTransaction>> searchBothTiers(OffsetRange range) {
+        LocalLog log = replica.getLog();
+        long localStartOffset = log.getStartOffset();
+        if (replica.isClosed()
+                || range.endOffset() > log.getTransactions().getLastStableOffset()
+                || localStartOffset > Math.max(startOffset, chain.remoteLog().endOffset())) {
+            return CompletableFuture.failedFuture(
+                    new CancellationException("The log was evicted or cut during the read"));
+        }
+        List<AbortedTransaction> local = log.getTransactions().listAbortedTransactions(range);
+        return localStartOffset <= startOffset
+                ? CompletableFuture.completedFuture(local)
+                : coldReads
+                        .findAbortedTransactions(chain, range, localStartOffset, clientKey)
+                        .thenApply(remote ->
+                                Stream.concat(remote.stream(), local.stream()).toList());
+    }
+
+    private static boolean hasTransactionalBatch(ByteBuf batches) {
+        for (int index = batches.readerIndex();
+                index < batches.writerIndex();
+                index += RecordBatches.getSizeBytes(batches, index)) {
+            if (RecordBatches.isTransactional(batches, index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
