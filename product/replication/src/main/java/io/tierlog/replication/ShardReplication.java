@@ -41,7 +41,7 @@ public final class ShardReplication {
     private final RangeReader rangeReader;
     private final DiskBudget diskBudget;
     private final ClusterView cluster;
-    private final Pacing pacing = new Pacing();
+    private final Pacing pacing;
     private final ShardLeaders leaders;
     private final ShardFollowers followers;
     private final PeerReads peerReads;
@@ -68,6 +68,7 @@ public final class ShardReplication {
             boolean compressesBetweenRacks) {
         this.environment = environment;
         this.loop = loop;
+        this.pacing = new Pacing(environment.clock());
         this.logStore = logStore;
         this.controller = controller;
         this.rangeReader = rangeReader;

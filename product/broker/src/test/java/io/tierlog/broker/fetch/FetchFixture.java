@@ -48,7 +48,7 @@ abstract class FetchFixture implements PartitionLookup {
         ReadSession session = new ShardedReadSession(
                 environment.clock(),
                 environment.random(),
-                new Pacing(),
+                new Pacing(environment.clock()),
                 loop,
                 links,
                 new ReadClient("connection-" + sessionCount++, "client"));

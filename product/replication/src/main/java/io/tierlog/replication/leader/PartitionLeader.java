@@ -161,6 +161,7 @@ public final class PartitionLeader implements Leadership {
     public void appendBatch(ByteBuf batch) {
         log.appendAsLeader(batch);
         pacing.countAppend();
+        pacing.getCommitTimer().recordAppend(log.getPartitionId(), log.getEndOffset());
         for (FollowerProgress follower : commitState.getFollowers()) {
             FollowerLink link = follower.getLink();
             if (link != null) {
@@ -343,6 +344,7 @@ public final class PartitionLeader implements Leadership {
         }
         stalledTicks = 0;
         log.advanceHighWatermark(offset);
+        pacing.getCommitTimer().recordCommit(log.getPartitionId(), offset);
 
         for (FollowerProgress follower : commitState.getFollowers()) {
             FollowerLink link = follower.getLink();

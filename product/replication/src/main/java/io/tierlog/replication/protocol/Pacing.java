@@ -1,5 +1,7 @@
 package io.tierlog.replication.protocol;
 
+import io.tierlog.common.io.Clock;
+
 /**
  * How long one shard lets work accumulate. At low load nothing waits. Under load, syncs, pull responses and fetch
  * responses keep a minimum interval, so that each carries many batches. Owned by the shard's event loop.
@@ -12,9 +14,32 @@ public final class Pacing {
     private static final long MAX_FLUSH_INTERVAL_NANOS = 5_000_000;
     private static final long MAX_FETCH_INTERVAL_NANOS = 4_000_000;
 
+    /** Near the CPU limit, fetch responses wait up to this much longer, which delays no acknowledgement. */
+    private static final long SATURATED_FETCH_DELAY_NANOS = 6_000_000;
+
+    private static final int HIGH_BATCHES_PER_TICK = 5_000;
+    private static final int SATURATED_BATCHES_PER_TICK = 9_000;
+
+    /** A shard whose fastest commit takes this long keeps the full intervals, since its packets or syncs are expensive. */
+    private static final double SLOW_COMMIT_NANOS = 3_000_000;
+
+    private static final double MIN_INTERVAL_SCALE = 0.4;
+    private static final int SMOOTHING_TICK_COUNT = 4;
+
+    private final CommitTimer commitTimer;
+    private double intervalScale = 1;
     private int batchCount;
+    private volatile double saturationFraction;
     private volatile boolean recentAppends;
     private volatile double loadFraction;
+
+    public Pacing(Clock clock) {
+        commitTimer = new CommitTimer(clock);
+    }
+
+    public CommitTimer getCommitTimer() {
+        return commitTimer;
+    }
 
     /** Counts one append of a leader or a follower. */
     public void countAppend() {
@@ -22,9 +47,15 @@ public final class Pacing {
     }
 
     public void onTick() {
-        loadFraction = Math.clamp(
-                (double) (batchCount - IDLE_BATCHES_PER_TICK) / (BUSY_BATCHES_PER_TICK - IDLE_BATCHES_PER_TICK), 0, 1);
+        loadFraction = computeFraction(IDLE_BATCHES_PER_TICK, BUSY_BATCHES_PER_TICK);
         recentAppends = batchCount > 0;
+        // The round trip that the busiest producer needs shrinks with the rate, and shorter intervals then still fill a
+        // frame.
+        double targetScale = Math.max(
+                (double) HIGH_BATCHES_PER_TICK / Math.max(batchCount, 1),
+                commitTimer.takeMinimumNanos() / SLOW_COMMIT_NANOS);
+        intervalScale += (Math.clamp(targetScale, MIN_INTERVAL_SCALE, 1) - intervalScale) / SMOOTHING_TICK_COUNT;
+        saturationFraction = computeFraction(HIGH_BATCHES_PER_TICK, SATURATED_BATCHES_PER_TICK);
         batchCount = 0;
     }
 
@@ -34,20 +65,23 @@ public final class Pacing {
     }
 
     public long getReplicationIntervalNanos() {
-        return (long) (loadFraction * MAX_REPLICATION_INTERVAL_NANOS);
+        return (long) (loadFraction * intervalScale * MAX_REPLICATION_INTERVAL_NANOS);
     }
 
     /** A flush costs a packet per stream in each direction, so a shard with many followers flushes less often. */
     public long getFlushIntervalNanos(int streamCount) {
         return (long) (loadFraction
-                * Math.clamp(
-                        streamCount * FLUSH_NANOS_PER_STREAM,
-                        MAX_REPLICATION_INTERVAL_NANOS,
-                        MAX_FLUSH_INTERVAL_NANOS));
+                * Math.min(
+                        intervalScale * Math.max(streamCount * FLUSH_NANOS_PER_STREAM, MAX_REPLICATION_INTERVAL_NANOS),
+                        (double) MAX_FLUSH_INTERVAL_NANOS));
     }
 
     /** Callable from any thread. */
     public long getFetchIntervalNanos() {
-        return (long) (loadFraction * MAX_FETCH_INTERVAL_NANOS);
+        return (long) (loadFraction * MAX_FETCH_INTERVAL_NANOS + saturationFraction * SATURATED_FETCH_DELAY_NANOS);
+    }
+
+    private double computeFraction(int minBatchCount, int maxBatchCount) {
+        return Math.clamp((double) (batchCount - minBatchCount) / (maxBatchCount - minBatchCount), 0, 1);
     }
 }

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.runtime.system.CpuAffinity;
 import io.tierlog.runtime.system.NettyEventLoop;
 import io.tierlog.runtime.system.ThreadPriorities;
 import java.util.ArrayDeque;
@@ -49,6 +50,7 @@ final class ListenerShard {
     private final Runnable flushTask = this::flushConnections;
 
     private boolean flushTaskQueued;
+    private boolean separatesCpus;
     private boolean closed;
 
     /** Creates the shard {@code index} of {@code shards}, a list that is complete before the first connection arrives. */
@@ -77,8 +79,7 @@ final class ListenerShard {
         this.frameBudget = frameBudget;
         this.responseBudget = responseBudget;
         this.pacer = new RequestPacer(eventLoop);
-        this.pollPacer = new PollPacer(
-                eventLoop, intervalNanos -> NettyEventLoop.setPollInterval(shard.eventLoop(), intervalNanos));
+        this.pollPacer = new PollPacer(eventLoop, this::applyPollInterval);
         this.stallDetector = new StallDetector(config, metrics, requestBudget, frameBudget, responseBudget);
         this.readBuffer = new SharedReadBuffer(environment.allocator());
         this.writer = new ResponseWriter(environment.allocator());
@@ -94,6 +95,8 @@ final class ListenerShard {
     void start() {
         if (isConnectionLoop()) {
             ThreadPriorities.applyConnectionLoopPriority(eventLoop);
+            // The first call links native functions, which takes too long under load.
+            eventLoop.execute(CpuAffinity.ALL::applyToCurrentThread);
         }
         eventLoop.execute(this::sweepConnections);
     }
@@ -221,6 +224,17 @@ final class ListenerShard {
 
     private boolean isConnectionLoop() {
         return index >= shardCount;
+    }
+
+    /** With an interval, this loop runs for milliseconds at a time, so it must not share a CPU with its shard. */
+    private void applyPollInterval(long intervalNanos) {
+        NettyEventLoop.setPollInterval(eventLoop, intervalNanos);
+        if (separatesCpus != (intervalNanos > 0)) {
+            separatesCpus = !separatesCpus;
+            (separatesCpus ? CpuAffinity.UPPER_HALF : CpuAffinity.ALL).applyToCurrentThread();
+            CpuAffinity shardAffinity = separatesCpus ? CpuAffinity.LOWER_HALF : CpuAffinity.ALL;
+            shards.get(index - shardCount).eventLoop.execute(shardAffinity::applyToCurrentThread);
+        }
     }
 
     private void queueFlushTask() {
