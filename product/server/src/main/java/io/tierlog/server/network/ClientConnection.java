@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.tierlog.runtime.system.NettyTransport;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -83,7 +82,7 @@ public final class ClientConnection {
         frames.setSmallFramesOnly(!session.isAuthenticated());
         channel.config()
                 .setRecvByteBufAllocator(
-                        shard.getSecurity().tls() == null && !NettyTransport.IS_IO_URING
+                        shard.getSecurity().tls() == null
                                 ? ReadBufferSources.createForPlaintext(
                                         () -> frames.acquireReadBuffer(this.shard.getReadBuffer(), hasRequestBudget()))
                                 : ReadBufferSources.createForTls(this::hasRequestBudget));

@@ -184,7 +184,6 @@ public final class KafkaListener implements AutoCloseable {
             atLimit = false;
             connectionCount.incrementAndGet();
             channel.config().setAllocator(allocator);
-            NettyTransport.enableBufferRing(channel);
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
             channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
