@@ -101,6 +101,8 @@ final class RemoteLogBuilder {
         long startOffset = extendsGap ? gaps.getLast().startOffset() : endOffset;
         gaps = appendElement(
                 extendsGap ? gaps.subList(0, gaps.size() - 1) : gaps, new OffsetRange(startOffset, end.endOffset()));
+        // A restored snapshot may lack the record that made these offsets obsolete; they must not count as lost.
+        supersededOffset = Math.max(supersededOffset, end.endOffset());
         extendChain(end);
     }
 

@@ -278,6 +278,7 @@ public final class EntryBuilder {
             case ControllerRequest.CreatePartitions create -> {
                 int previousCount =
                         entry.requireTopic(create.topicId()).partitions().size();
+                recovery.requireKnownPartitionCount(create.topicId());
                 topics.createPartitions(create);
                 recovery.skipOffsetsOfLostPartitions(create.topicId(), previousCount);
             }
