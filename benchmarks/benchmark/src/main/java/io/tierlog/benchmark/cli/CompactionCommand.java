@@ -5,10 +5,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(
-        name = "compaction",
-        mixinStandardHelpOptions = true,
-        description = "Compacts one large partition of a running cluster beside live traffic.")
+@Command(name = "compaction", description = "Compacts one large partition of a running cluster beside live traffic.")
 final class CompactionCommand implements Callable<Integer> {
     @Option(names = "--bootstrap-server", description = "The brokers (default: ${DEFAULT-VALUE}).")
     private String bootstrapServers = "127.0.0.1:9092";
