@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           description: "Check its process and its log, and start it again with its disk. Erase that only if 'tierlog status' allows it."
+      - alert: TierlogClusterDown
+        expr: max by (job) (up{job="tierlog"}) == 0 or absent(up{job="tierlog"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of the cluster answers"
+          description: "Start the controllers and the brokers with their disks, or check the network and the credentials of Prometheus."
       - alert: TierlogNodeNotReady
         expr: tierlog_ready == 0
         for: 15m

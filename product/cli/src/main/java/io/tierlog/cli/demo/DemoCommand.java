@@ -13,9 +13,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "demo",
@@ -26,6 +29,13 @@ import picocli.CommandLine.Command;
 public final class DemoCommand extends BaseCommand {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of the cluster's 200 ports (default: a free range).")
+    @Nullable
+    Integer basePort;
+
     @Override
     protected void runCommand() throws Exception {
         Consumer<String> output = isJsonRequested() ? this::printMessage : System.out::println;
@@ -35,7 +45,13 @@ public final class DemoCommand extends BaseCommand {
                 Closeable _ = ClusterStopper.killClusterAfterExit(directory)) {
             result = runOnCluster(
                     directory,
-                    new ClusterLayout(3, 3, ports.getBasePort(), null, ClusterLayout.LOCAL_BUCKET, List.of()),
+                    new ClusterLayout(
+                            3,
+                            3,
+                            Objects.requireNonNullElse(basePort, ports.getBasePort()),
+                            null,
+                            ClusterLayout.LOCAL_BUCKET,
+                            List.of()),
                     output);
         } catch (Exception failure) {
             printMessage("The demo failed. The logs of its nodes remain in " + directory.getPath());

@@ -224,7 +224,11 @@ public final class SimulatedConsumer {
                         "fetchOffset=%d was reported out of range (logStartOffset=%d)",
                         fetchOffset,
                         logStartOffset);
-                positions.replace(read.partitionId(), fetchOffset, logStartOffset);
+                // A restore can lower the log start offset, and the records that it brings back must be read too.
+                positions.replace(
+                        read.partitionId(),
+                        fetchOffset,
+                        Math.clamp(read.logStartOffset(), fetchOffset, logStartOffset));
             } else if (read.error() != Errors.NONE) {
                 current.partitions.remove(read.partitionId());
             } else if (read.preferredReplicaId() > 0) {

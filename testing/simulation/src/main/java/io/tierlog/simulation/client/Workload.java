@@ -136,7 +136,8 @@ public final class Workload {
         replayConsumers.forEach(SimulatedConsumer::stopConsuming);
         simulation.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isIdle));
         cluster.waitUntilHealthy();
-        simulation.runUntil(() -> liveConsumers.stream().allMatch(SimulatedConsumer::hasReadEverything));
+        simulation.runUntil(
+                () -> liveConsumers.stream().allMatch(SimulatedConsumer::hasReadEverything), computeReadTimeout());
         liveConsumers.forEach(SimulatedConsumer::stopConsuming);
         committers.forEach(SimulatedCommitter::verifyAndStop);
         probers.forEach(OffsetProber::stopProbing);
@@ -164,13 +165,17 @@ public final class Workload {
     public void readEverything() {
         SimulatedConsumer consumer = new SimulatedConsumer(cluster, checker, "audit", partitions);
         consumer.startConsuming();
+        simulation.runUntil(consumer::hasReadEverything, computeReadTimeout());
+        consumer.stopConsuming();
+    }
+
+    private Duration computeReadTimeout() {
         // A consumer that draws small fetch sizes reads about 15 cold records per second.
         int recordCount = partitions.stream()
                 .mapToInt(partitionId ->
                         checker.getHistory(partitionId).getRecordIdsByOffset().size())
                 .sum();
-        simulation.runUntil(consumer::hasReadEverything, Simulation.DEFAULT_TIMEOUT.plusMillis(100L * recordCount));
-        consumer.stopConsuming();
+        return Simulation.DEFAULT_TIMEOUT.plusMillis(100L * recordCount);
     }
 
     public boolean hasRequestedPartitions() {

@@ -23,7 +23,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     private static final Duration OBSERVATION_DURATION = Duration.ofSeconds(30);
 
     @RepeatedTest(SEED_COUNT)
-    void scenario02FollowerRestartThenLeaderLoss() {
+    void keepsRecordsAfterFollowerRestartAndLeaderLoss() {
         startCluster();
         store.setOutage(true);
         secondFollower.getNode().crash();
@@ -45,7 +45,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
-    void scenario03LaggingReplica() {
+    void neverElectsALaggingReplica() {
         startCluster();
         store.setOutage(true);
         SimulatedBroker laggingReplica = secondFollower;
@@ -71,7 +71,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
-    void scenario04EmptyDiskSameBrokerId() {
+    void distrustsAnEmptyDiskWithAKnownBrokerId() {
         startCluster();
         store.setOutage(true);
         SimulatedBroker joiningBroker = secondFollower;
@@ -107,7 +107,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
-    void scenario05PowerLossOfTheLastIsrMember() {
+    void survivesPowerLossOfTheLastIsrMember() {
         startCluster();
         long committedOffset = leaveLeaderAloneInIsr();
         SimulatedProducer leaderOnlyProducer = new SimulatedProducer(cluster, history, false);
@@ -134,7 +134,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
-    void scenario05LastIsrMemberLosesSyncedWrites() {
+    void keepsRecordsWhenTheLastIsrMemberLosesSyncedWrites() {
         startCluster();
         SimulatedDisk.Snapshot oldDisk = leader.getNode().getDisk().takeSnapshot();
         long committedOffset = leaveLeaderAloneInIsr();
@@ -182,7 +182,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
-    void scenario07StaleLeaderReportsNoTruncation() {
+    void staleLeaderReportsNoTruncation() {
         startCluster();
         int staleEpoch = getState().leaderEpoch();
         network.isolate(leader.getNode());
@@ -199,7 +199,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
 
     /** The stale leader's log ends before records of the previous epoch that its successor has committed. */
     @RepeatedTest(SEED_COUNT)
-    void scenario07LeaderWithUncommittedMarkerReportsNoTruncation() {
+    void leaderWithUncommittedEpochMarkerReportsNoTruncation() {
         startCluster();
         store.setOutage(true);
         int firstEpoch = getState().leaderEpoch();

@@ -17,7 +17,7 @@ class SimulatedIdempotenceScenariosTest extends SimulatedScenarioFixture {
     private static final Duration EXPIRATION = Duration.ofMinutes(2);
 
     @RepeatedTest(SEED_COUNT / 4)
-    void scenario28ExpiredProducer() {
+    void handlesAnExpiredProducer() {
         cluster.getBrokers().forEach(broker -> broker.setProducerExpiration(EXPIRATION));
         startCluster();
         // A restart makes this follower check for expired producers at other times than the leader.

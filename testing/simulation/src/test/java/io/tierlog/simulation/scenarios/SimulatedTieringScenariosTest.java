@@ -22,7 +22,7 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
 
     /** In even seeds the leader crashes before it learns the outcome; in odd ones it reconnects. */
     @RepeatedTest(SEED_COUNT)
-    void scenario11UnknownCommitOutcomeApplied() {
+    void resolvesAnUnknownCommitThatWasApplied() {
         String key = finishUploadWithCutLink(controller -> network.partitionOneWay(controller, leader.getNode()));
         assertThat(getRemoteLog().endOffset()).isPositive();
 
@@ -33,7 +33,7 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
-    void scenario11UnknownCommitOutcomeNotApplied() {
+    void resolvesAnUnknownCommitThatWasNotApplied() {
         finishUploadWithCutLink(controller -> network.partitionOneWay(leader.getNode(), controller));
         assertThat(getRemoteLog().endOffset()).isZero();
 
@@ -44,7 +44,7 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT / 4)
-    void scenario15MetadataUnavailableAtStartUp() {
+    void toleratesUnavailableMetadataAtStartUp() {
         startCluster();
         while (getRemoteLog().pages().isEmpty()) {
             producer.produceBatches(3);

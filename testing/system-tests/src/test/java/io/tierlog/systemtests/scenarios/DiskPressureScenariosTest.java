@@ -52,7 +52,7 @@ class DiskPressureScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario29DiskFull() throws Exception {
+    void recoversFromAFullDisk() throws Exception {
         long remoteEndOffset = history.getEndOffset(PARTITION);
         view.killNodes(NodeName.STORE);
         Set<Errors> errors = ConcurrentHashMap.newKeySet();

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Leader changes in which some replicas hold more, less or nothing. */
 class ElectionScenariosTest extends ScenarioFixture {
     @Test
-    void scenario01ConsecutiveElections() throws Exception {
+    void survivesConsecutiveElections() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);
         for (boolean secondLeaderWrites : List.of(false, true)) {
             traffic.produceRecords(PARTITION, 100);
@@ -43,7 +43,7 @@ class ElectionScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario02FollowerRestartThenLeaderLoss() throws Exception {
+    void keepsRecordsAfterFollowerRestartAndLeaderLoss() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);
         bucket.blockUploads();
         traffic.produceRecords(PARTITION, 10);
@@ -69,7 +69,7 @@ class ElectionScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario03LaggingReplica() throws Exception {
+    void neverElectsALaggingReplica() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);
         bucket.blockUploads();
         traffic.produceRecords(PARTITION, 100);
@@ -89,7 +89,7 @@ class ElectionScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario04EmptyDiskSameBrokerId() throws Exception {
+    void distrustsAnEmptyDiskWithAKnownBrokerId() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);
         bucket.blockUploads();
         NodeName joiningBroker = killLeader(PARTITION);

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** The state of idempotent producers across tiers and beyond its expiration. */
 class IdempotenceScenariosTest extends ScenarioFixture {
     @Test
-    void scenario27ProducerStateAcrossTiers() throws Exception {
+    void keepsProducerStateAcrossTiers() throws Exception {
         startWithTopic(1, Map.of());
         traffic.produceRecords(PARTITION, 17);
         long producerId = allocateProducerId();
@@ -45,7 +45,7 @@ class IdempotenceScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario28ExpiredProducer() throws Exception {
+    void handlesAnExpiredProducer() throws Exception {
         Duration expiration = Duration.ofSeconds(2);
         cluster.setNodeSetting("producer.id.expiration.ms", String.valueOf(expiration.toMillis()));
         List<TopicPartition> partitions = startWithTopic(1, Map.of());

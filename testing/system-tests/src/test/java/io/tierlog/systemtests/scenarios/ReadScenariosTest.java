@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 /** Fetches at the tier boundary, over many partitions, and from a store that returns damaged bytes. */
 class ReadScenariosTest extends ScenarioFixture {
     @Test
-    void scenario22TierBoundary() throws Exception {
+    void readsAcrossTheTierBoundary() throws Exception {
         List<TopicPartition> partitions = startWithTopic(1, Map.of("local.retention.ms", "100"));
         BackgroundTask producer = traffic.startProducer(partitions, 30);
         Set<Long> boundaries = ConcurrentHashMap.newKeySet();
@@ -74,7 +74,7 @@ class ReadScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario23WideRemoteFetches() throws Exception {
+    void servesWideRemoteFetches() throws Exception {
         // The smallest broker. Together, the consumers ask one broker for more than its direct memory.
         cluster.setEnvironmentVariable(JvmOptions.BROKER_MEMORY_VARIABLE, "512");
         List<TopicPartition> partitions = startWithTopic(300, Map.of());
@@ -110,7 +110,7 @@ class ReadScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario25DamagedRemoteBytes() throws Exception {
+    void neverServesDamagedRemoteBytes() throws Exception {
         List<TopicPartition> partitions = startWithTopic(1, Map.of());
         traffic.produceRecords(PARTITION, 100 * SEGMENT_RECORD_COUNT);
         flushAndEvict(TOPIC);

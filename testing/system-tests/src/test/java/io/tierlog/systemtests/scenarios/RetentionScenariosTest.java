@@ -21,7 +21,7 @@ class RetentionScenariosTest extends ScenarioFixture {
     private static final int MAX_RECORD_BYTES = RecordHistory.VALUE_BYTES + 80;
 
     @Test
-    void scenario17LogStartOffset() throws Exception {
+    void keepsTheLogStartOffsetAcrossFailures() throws Exception {
         startWithTopic(1, Map.of());
         traffic.produceRecords(PARTITION, 120 * SEGMENT_RECORD_COUNT);
         flushAndEvict(TOPIC);
@@ -50,7 +50,7 @@ class RetentionScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario18RetentionAfterManyElections() throws Exception {
+    void appliesRetentionAfterManyElections() throws Exception {
         startWithTopic(1, Map.of());
         TopicPartition agedPartition = createTopic("aged", 1, Map.of()).getFirst();
         TopicPartition keptPartition = createTopic("kept", 1, Map.of()).getFirst();
@@ -128,7 +128,7 @@ class RetentionScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario19DeleteRecordsAheadOfUploads() throws Exception {
+    void deletesRecordsAheadOfUploads() throws Exception {
         startWithTopic(1, Map.of());
         bucket.blockUploads();
         traffic.produceRecords(PARTITION, 10 * SEGMENT_RECORD_COUNT);

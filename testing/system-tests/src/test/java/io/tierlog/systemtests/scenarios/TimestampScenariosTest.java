@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 /** Timestamp look-ups in both tiers. */
 class TimestampScenariosTest extends ScenarioFixture {
     @Test
-    void scenario24SlowLookUps() throws Exception {
+    void isolatesSlowLookUps() throws Exception {
         startWithTopic(1, Map.of());
         int recordCount = 40 * SEGMENT_RECORD_COUNT;
         traffic.produceRecords(PARTITION, recordCount);
@@ -58,7 +58,7 @@ class TimestampScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario26TimestampsInsideBatches() throws Exception {
+    void findsTimestampsInsideBatches() throws Exception {
         List<TopicPartition> partitions = startWithTopic(1, LONG_LOCAL_RETENTION);
         SplittableRandom random = new SplittableRandom(26);
         List<Long> timestamps = new ArrayList<>();

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** The clean-up of a deleted topic. */
 class TopicDeletionScenariosTest extends ScenarioFixture {
     @Test
-    void scenario21TopicDeletionWithFailures() throws Exception {
+    void deletesATopicDespiteFailures() throws Exception {
         startWithTopic(1, Map.of());
         traffic.produceRecords(PARTITION, 3 * SEGMENT_RECORD_COUNT);
         TopicPartition deletedPartition = createTopic("deleted", 1, Map.of()).getFirst();

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Uploads and eviction that must proceed without writes, without ISR membership, or after an outage. */
 class UnattendedTieringScenariosTest extends ScenarioFixture {
     @Test
-    void scenario15MetadataUnavailableAtStartUp() throws Exception {
+    void toleratesUnavailableMetadataAtStartUp() throws Exception {
         startWithTopic(1, Map.of());
         traffic.produceRecords(PARTITION, 60 * SEGMENT_RECORD_COUNT);
         flushAndEvict(TOPIC);
@@ -69,7 +69,7 @@ class UnattendedTieringScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario16AcksOneAndIdlePartitions() throws Exception {
+    void uploadsAcksOneWritesAndIdlePartitions() throws Exception {
         List<TopicPartition> partitions = startWithTopic(1, Map.of("segment.ms", "1000"));
         int recordCount = SEGMENT_RECORD_COUNT + 10;
         traffic.produceRecords(
@@ -90,7 +90,7 @@ class UnattendedTieringScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario20ReplicaOutsideTheIsr() throws Exception {
+    void toleratesAReplicaOutsideTheIsr() throws Exception {
         cluster.setNodeSetting("advertised.host", "localhost");
         startWithTopic(1, Map.of());
         bucket.blockUploads();

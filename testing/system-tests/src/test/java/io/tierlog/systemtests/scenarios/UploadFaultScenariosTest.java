@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Uploads that hang, fail or arrive twice. */
 class UploadFaultScenariosTest extends ScenarioFixture {
     @Test
-    void scenario12UploadThatNeverCompletes() throws Exception {
+    void recoversFromAnUploadThatNeverCompletes() throws Exception {
         startWithTopic(2, Map.of());
         TopicPartition otherPartition = new TopicPartition(TOPIC, 1);
         NodeName leader = view.findLeader(PARTITION);
@@ -37,7 +37,7 @@ class UploadFaultScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario13PartialFailure() throws Exception {
+    void recoversFromAPartlyFailedUpload() throws Exception {
         startWithTopic(1, Map.of());
         bucket.blockUploads();
         int segmentCount = 150;
@@ -65,7 +65,7 @@ class UploadFaultScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario14LateDuplicatePut() throws Exception {
+    void toleratesALateDuplicatePut() throws Exception {
         startWithTopic(1, Map.of());
         bucket.setRules(
                 BucketView.selectUploads(FaultRule.injectFault(Fault.HOLD)).withMaxCount(1));

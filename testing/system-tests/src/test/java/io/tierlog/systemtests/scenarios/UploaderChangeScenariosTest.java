@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Uploads whose leader or controller fails before the outcome is known. */
 class UploaderChangeScenariosTest extends ScenarioFixture {
     @Test
-    void scenario09OverlappingUploads() throws Exception {
+    void commitsNoOverlappingUploads() throws Exception {
         startWithTopic(1, Map.of());
         bucket.blockUploads();
         traffic.produceRecords(PARTITION, 250 * SEGMENT_RECORD_COUNT);
@@ -62,7 +62,7 @@ class UploaderChangeScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario10ZombieLeader() throws Exception {
+    void refusesTheUploadOfAReplacedLeader() throws Exception {
         startWithTopic(1, Map.of());
         NodeName staleLeader = view.findLeader(PARTITION);
         int staleEpoch = view.describePartition(PARTITION).leaderEpoch();
@@ -90,7 +90,7 @@ class UploaderChangeScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario11UnknownCommitOutcomeApplied() throws Exception {
+    void resolvesAnUnknownCommitThatWasApplied() throws Exception {
         startWithTopic(1, Map.of());
         NodeName leader = NodeName.nameBroker(3);
         LossyRelay relay = relayControllerConnection(leader);
@@ -119,7 +119,7 @@ class UploaderChangeScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario11UnknownCommitOutcomeNotApplied() throws Exception {
+    void resolvesAnUnknownCommitThatWasNotApplied() throws Exception {
         startWithTopic(1, Map.of());
         delayOneUpload();
         NodeName leader = view.findLeader(PARTITION);

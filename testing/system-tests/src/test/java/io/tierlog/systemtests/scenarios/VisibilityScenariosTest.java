@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 /** What clients are told while a leader cannot commit, has been replaced, or has damaged files. */
 class VisibilityScenariosTest extends ScenarioFixture {
     @Test
-    void scenario05PowerLossAndCorruption() throws Exception {
+    void survivesPowerLossAndCorruption() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);
         bucket.blockUploads();
         traffic.produceRecords(PARTITION, 10 * SEGMENT_RECORD_COUNT);
@@ -56,7 +56,7 @@ class VisibilityScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario06HighWatermark() throws Exception {
+    void servesOnlyRecordsBelowTheHighWatermark() throws Exception {
         List<TopicPartition> partitions = startWithTopic(1, Map.of());
         int committedCount = 100;
         traffic.produceRecords(PARTITION, committedCount);
@@ -102,7 +102,7 @@ class VisibilityScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario07StaleLeaders() throws Exception {
+    void staleLeadersGiveNoWrongAnswer() throws Exception {
         List<TopicPartition> partitions = startWithTopic(1, Map.of());
         BackgroundTask producer = traffic.startProducer(partitions, 10);
         List<BackgroundTask> tasks = new ArrayList<>(List.of(producer, traffic.startConsumer(partitions)));
@@ -137,7 +137,7 @@ class VisibilityScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void scenario08ErrorsAreNotOffsets() throws Exception {
+    void neverReportsAnErrorAsAnOffset() throws Exception {
         cluster.setControllerCount(3);
         startWithTopic(1, Map.of());
         traffic.produceRecords(PARTITION, 300);
