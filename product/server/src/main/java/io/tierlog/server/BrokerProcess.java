@@ -11,6 +11,7 @@ import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.coordinator.transaction.TransactionConfig;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
@@ -109,7 +110,8 @@ public final class BrokerProcess implements AutoCloseable {
         GroupCoordinator coordinator = OffsetsTopicAccess.startCoordinator(
                 environment,
                 CoordinatorConfig.createDefault(
-                        config.offsetsRetention(), budget.heap().groupStateBytes()),
+                                config.offsetsRetention(), budget.heap().groupStateBytes())
+                        .withTransactions(TransactionConfig.createDefault(config.maxTransactionTimeout())),
                 config.nodeId(),
                 broker.getLogServices(),
                 broker.getControllerClient());

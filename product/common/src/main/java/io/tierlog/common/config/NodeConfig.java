@@ -45,6 +45,7 @@ public record NodeConfig(
         int shardCount,
         Duration producerIdExpiration,
         Duration offsetsRetention,
+        Duration maxTransactionTimeout,
         boolean autoCreateTopics) {
     private static final Endpoint DEFAULT_BROKER_ADDRESS = new Endpoint("127.0.0.1", 9092);
     private static final int MAX_DEFAULT_SHARD_COUNT = 8;
@@ -158,6 +159,7 @@ public record NodeConfig(
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)),
                 Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)),
+                Settings.MAX_TRANSACTION_TIMEOUT.findValue(values).orElse(Duration.ofHours(1)),
                 Settings.AUTO_CREATE_TOPICS.findValue(values).orElse(false));
         config.validateAddresses();
         return config;
@@ -215,6 +217,7 @@ public record NodeConfig(
                 newShardCount,
                 producerIdExpiration,
                 offsetsRetention,
+                maxTransactionTimeout,
                 autoCreateTopics);
     }
 

@@ -47,6 +47,8 @@ final class Settings {
 
     static final Setting<Boolean> AUTO_CREATE_TOPICS =
             new Setting<>("auto.create.topics.enable", Settings::parseBoolean);
+    static final Setting<Duration> MAX_TRANSACTION_TIMEOUT = new Setting<>(
+            "transaction.max.timeout.ms", value -> Duration.ofMillis(parsePositiveNumber(value, Integer.MAX_VALUE)));
     static final Setting<Duration> OFFSETS_RETENTION = new Setting<>(
             "offsets.retention.ms", value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE)));
 
@@ -99,6 +101,7 @@ final class Settings {
             SCRUB_INTERVAL,
             SHARD_COUNT,
             PRODUCER_ID_EXPIRATION,
+            MAX_TRANSACTION_TIMEOUT,
             OFFSETS_RETENTION);
 
     private Settings() {}

@@ -89,6 +89,11 @@ final class BrokerSettings {
                 ConfigDef.Type.LONG,
                 config.offsetsRetention().toMillis(),
                 true);
+        addSetting(
+                "transaction.max.timeout.ms",
+                ConfigDef.Type.INT,
+                config.maxTransactionTimeout().toMillis(),
+                true);
         addSetting("shard.count", ConfigDef.Type.INT, config.shardCount(), true);
         addSetting(
                 "producer.id.expiration.ms",

@@ -16,6 +16,11 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** Answers ApiVersions. */
 public final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequest> {
+    private static final String TRANSACTION_FEATURE = "transaction.version";
+
+    /** Makes producers use KIP-890. */
+    private static final short TRANSACTION_VERSION = 2;
+
     private final ShardMetadata metadata;
     private final Supplier<List<ApiVersion>> advertisedVersions;
 
@@ -47,6 +52,17 @@ public final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequest> 
     public ApiVersionsResponseData createResponse(Errors error) {
         return new ApiVersionsResponseData()
                 .setErrorCode(error.code())
+                .setSupportedFeatures(new ApiVersionsResponseData.SupportedFeatureKeyCollection(
+                        List.of(new ApiVersionsResponseData.SupportedFeatureKey()
+                                .setName(TRANSACTION_FEATURE)
+                                .setMinVersion(TRANSACTION_VERSION)
+                                .setMaxVersion(TRANSACTION_VERSION))))
+                .setFinalizedFeaturesEpoch(0)
+                .setFinalizedFeatures(new ApiVersionsResponseData.FinalizedFeatureKeyCollection(
+                        List.of(new ApiVersionsResponseData.FinalizedFeatureKey()
+                                .setName(TRANSACTION_FEATURE)
+                                .setMinVersionLevel(TRANSACTION_VERSION)
+                                .setMaxVersionLevel(TRANSACTION_VERSION))))
                 .setApiKeys(new ApiVersionsResponseData.ApiVersionCollection(advertisedVersions.get()));
     }
 }

@@ -80,7 +80,7 @@ class BatchValidatorTest {
         assertRefused(valid.copy().setByte(16, 1), Errors.INVALID_RECORD, "magic=1");
         assertRefused(Unpooled.copiedBuffer(valid, valid), Errors.INVALID_RECORD, "exactly one");
         assertRefused(createBatch(CompressionType.NONE, MAX_BYTES, 1), Errors.MESSAGE_TOO_LARGE, "max.message.bytes");
-        assertInvalid(valid.copy().setShort(21, 0x10), "Transactions");
+        assertInvalid(valid.copy().setShort(21, 0x30), "control");
         assertInvalid(valid.copy().setShort(21, 0x20), "control");
         assertInvalid(valid.copy().setShort(21, 5), "codecId=5");
         assertInvalid(valid.copy().setInt(23, 7), "lastOffsetDelta=7");

@@ -211,15 +211,6 @@ class KafkaToolsTest {
         assertThat(result[4]).as("data.consumed.in.nMsg").isEqualTo("20000");
     }
 
-    @Test
-    void refusesTransactionalProducer() throws Exception {
-        clients.createTopic(new NewTopic("refusals", 1, (short) 3));
-        assertRefused(
-                "ProducerPerformance",
-                "--topic refusals --num-records 1 --record-size 1 --throughput -1 --transactional-id billing",
-                "does not support transactions");
-    }
-
     /** Writes the values 0 to 99, with timestamps one second apart. */
     private static TopicPartition createTopicWithRecords(NewTopic topic) throws Exception {
         clients.createTopic(topic);

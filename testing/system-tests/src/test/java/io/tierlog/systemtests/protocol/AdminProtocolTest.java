@@ -29,7 +29,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicCollection;
@@ -37,7 +36,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -46,8 +46,6 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
-import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
@@ -392,20 +390,11 @@ class AdminProtocolTest {
     }
 
     @Test
-    void refusesTransactionsWithAnErrorThatTheProducerShows() {
-        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
-            assertThatThrownBy(producer::initTransactions).hasMessageContaining("does not support transactions");
-        }
-        assertThatThrownBy(() -> admin.listTransactions().all().get())
-                .hasRootCauseInstanceOf(UnsupportedVersionException.class);
-    }
-
-    @Test
     void refusesUnadvertisedRequestsWithoutClosingTheConnection() throws Exception {
         ShareGroupHeartbeatResponseData share =
                 connection.call(new ShareGroupHeartbeatRequestData().setGroupId("queue"), 1);
         assertThat(Errors.forCode(share.errorCode())).isEqualTo(Errors.UNSUPPORTED_VERSION);
-        EndTxnResponseData transaction = connection.call(new EndTxnRequestData().setTransactionalId("billing"), 3);
+        AddPartitionsToTxnResponseData transaction = connection.call(new AddPartitionsToTxnRequestData(), 4);
         assertThat(Errors.forCode(transaction.errorCode())).isEqualTo(Errors.UNSUPPORTED_VERSION);
     }
 

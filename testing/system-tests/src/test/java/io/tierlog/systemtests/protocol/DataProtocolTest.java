@@ -261,10 +261,7 @@ class DataProtocolTest {
                         0, MemoryRecords.withRecords(Compression.zstd().build(), createRecords("a"))),
                 6,
                 Errors.UNSUPPORTED_COMPRESSION_TYPE);
-        assertProduceError(
-                topic.createProduce(0, createBatch("a")).setTransactionalId("id"),
-                9,
-                Errors.CLUSTER_AUTHORIZATION_FAILED);
+        assertProduceError(topic.createProduce(0, createBatch("a")).setTransactionalId(""), 9, Errors.INVALID_REQUEST);
         assertProduceError(
                 new RawTopic(Topic.OFFSETS_TOPIC_NAME, Uuid.ZERO_UUID).createProduce(0, createBatch("a")),
                 9,
