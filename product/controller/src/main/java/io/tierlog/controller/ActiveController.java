@@ -104,6 +104,7 @@ final class ActiveController implements BucketJobs.Host {
                         detector::cannotReach,
                         logReports,
                         clusterClock::getMaxTimeMs,
+                        this::computeMedianClockMs,
                         config.deletionDelay().toMillis()),
                 owner::restartLeadership);
         this.synchronizer = new SessionSynchronizer(
@@ -134,15 +135,19 @@ final class ActiveController implements BucketJobs.Host {
                         getImage().clusterId(), getImage().generation(), term, bucketJobs.getFailure());
     }
 
-    /** This controller may share a machine with a broker, so its wall clock only breaks a tie. */
     ControllerMessage.ClusterClocks readClocks() {
+        return new ControllerMessage.ClusterClocks(computeMedianClockMs(), clusterClock.getMaxTimeMs());
+    }
+
+    /** This controller may share a machine with a broker, so its wall clock only breaks a tie. */
+    private long computeMedianClockMs() {
         List<Long> clocksMs = new ArrayList<>(
                 detector.estimateWallClocksMs(environment.clock().getMonotonicNanos()));
         if (clocksMs.size() % 2 == 0) {
             clocksMs.add(environment.clock().getWallClockMillis());
         }
         Collections.sort(clocksMs);
-        return new ControllerMessage.ClusterClocks(clocksMs.get(clocksMs.size() / 2), clusterClock.getMaxTimeMs());
+        return clocksMs.get(clocksMs.size() / 2);
     }
 
     boolean hasProposed(LogEntry entry) {

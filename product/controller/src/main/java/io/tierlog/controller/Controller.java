@@ -14,6 +14,8 @@ import io.tierlog.controller.bucket.BucketJobs;
 import io.tierlog.controller.bucket.BucketMetrics;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.access.AuditAction;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
@@ -25,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,6 +114,21 @@ public final class Controller {
     /** Returns why this controller has halted, or null. Thread-safe. */
     public @Nullable String getHaltReason() {
         return haltReason;
+    }
+
+    /** Adds {@code action} to the audit log. The future may never complete if the leadership ends. Thread-safe. */
+    public CompletableFuture<Void> recordAction(AuditAction action) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        loop.execute(() -> {
+            if (announced && activeController != null) {
+                activeController.proposeDecision(
+                        entry -> entry.decideRequest(new ControllerRequest.RecordActions(List.of(action))),
+                        () -> result.complete(null));
+            } else {
+                result.completeExceptionally(new IOException("This controller is not the active one"));
+            }
+        });
+        return result;
     }
 
     private void handleTick() {

@@ -57,6 +57,7 @@ public final class ControllerProcess implements AutoCloseable {
                         process.controller.getImage().accessControl(), userName, password, host));
             }
             ClusterMetrics.registerMetrics(environment.metrics(), process.controller);
+            process.log.setAuditRecorder(process.controller::recordAction);
             process.controller.start();
             http.setReadinessCheck(process::checkReadiness);
             return process;

@@ -151,6 +151,11 @@ final class ProposalQueue {
         return switch (record) {
             case MetadataRecord.CommittedLogsAdvanced advanced ->
                 advanced.entries().size();
+            case MetadataRecord.ActionAudited audited ->
+                1
+                        + (audited.action().oldValue().length()
+                                        + audited.action().newValue().length())
+                                / SETTING_CHARACTERS_PER_WEIGHT;
             case MetadataRecord.PartitionsAdded added -> added.states().size();
             case MetadataRecord.AclsChanged changed ->
                 changed.addedAcls().size() + changed.removedAcls().size();

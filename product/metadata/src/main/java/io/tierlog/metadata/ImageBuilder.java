@@ -32,6 +32,7 @@ final class ImageBuilder {
     private DeletionQueue deletionQueue;
     private TreePMap<PartitionId, UnpublishedGap> unpublishedGaps;
     private AccessControl accessControl;
+    private AuditLog auditLog;
     private TreePMap<PartitionId, CommittedLog> committedLogs;
     private @Nullable RestoreState restoreState;
     private TailStreams tail;
@@ -52,6 +53,7 @@ final class ImageBuilder {
         deletionQueue = image.deletionQueue();
         unpublishedGaps = image.unpublishedGaps();
         accessControl = image.accessControl();
+        auditLog = image.auditLog();
         committedLogs = image.committedLogs();
         restoreState = image.restoreState();
         tail = image.tail();
@@ -75,7 +77,8 @@ final class ImageBuilder {
                 accessControl,
                 committedLogs,
                 restoreState,
-                tail);
+                tail,
+                auditLog);
     }
 
     void applyRecord(MetadataRecord record) {
@@ -160,6 +163,10 @@ final class ImageBuilder {
             case MetadataRecord.DeletionEnabled _ -> deletionQueue = deletionQueue.withEnabled(true);
             case MetadataRecord.ScramCredentialChanged changed ->
                 accessControl = accessControl.withCredential(changed.identity(), changed.credential());
+            case MetadataRecord.ActionAudited audited ->
+                auditLog = auditLog.appendEvent(generation, audited.timestampMs(), audited.action());
+            case MetadataRecord.AuditObjectWritten written ->
+                auditLog = auditLog.removeEventsBelow(written.endSequence());
             case MetadataRecord.AclsChanged changed ->
                 accessControl = accessControl.withAcls(changed.addedAcls(), changed.removedAcls());
             case MetadataRecord.QuotasChanged changed ->

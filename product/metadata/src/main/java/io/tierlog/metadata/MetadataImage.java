@@ -42,7 +42,8 @@ public record MetadataImage(
         AccessControl accessControl,
         TreePMap<PartitionId, CommittedLog> committedLogs,
         @Nullable RestoreState restoreState,
-        TailStreams tail) {
+        TailStreams tail,
+        AuditLog auditLog) {
 
     /** The state before the first entry. */
     public static final MetadataImage EMPTY = new MetadataImage(
@@ -62,7 +63,48 @@ public record MetadataImage(
             AccessControl.EMPTY,
             TreePMap.empty(),
             null,
-            TailStreams.EMPTY);
+            TailStreams.EMPTY,
+            AuditLog.EMPTY);
+
+    /** Creates an image with an empty audit log. */
+    public MetadataImage(
+            UUID clusterId,
+            @Nullable UUID bucketId,
+            int featureLevel,
+            int generation,
+            MetadataPosition position,
+            long clusterTimeMs,
+            TreePMap<Integer, BrokerRegistration> brokers,
+            TreePMap<UUID, Topic> topics,
+            TreePMap<String, UUID> topicIdsByName,
+            long nextProducerId,
+            long firstTrackedProducerId,
+            DeletionQueue deletionQueue,
+            TreePMap<PartitionId, UnpublishedGap> unpublishedGaps,
+            AccessControl accessControl,
+            TreePMap<PartitionId, CommittedLog> committedLogs,
+            @Nullable RestoreState restoreState,
+            TailStreams tail) {
+        this(
+                clusterId,
+                bucketId,
+                featureLevel,
+                generation,
+                position,
+                clusterTimeMs,
+                brokers,
+                topics,
+                topicIdsByName,
+                nextProducerId,
+                firstTrackedProducerId,
+                deletionQueue,
+                unpublishedGaps,
+                accessControl,
+                committedLogs,
+                restoreState,
+                tail,
+                AuditLog.EMPTY);
+    }
 
     /** Offsets that recovery skipped, and the index of the entry that recorded them. */
     public record UnpublishedGap(OffsetRange offsets, long index) {}

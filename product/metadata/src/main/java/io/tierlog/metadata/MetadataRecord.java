@@ -6,6 +6,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
 import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.access.QuotaEntity;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
@@ -137,6 +138,12 @@ public sealed interface MetadataRecord {
     /** Sets a credential, or removes it if {@code credential} is null. */
     record ScramCredentialChanged(
             ScramIdentity identity, @Nullable ScramCredential credential) implements MetadataRecord {}
+
+    /** Appends an {@link AuditEvent}. */
+    record ActionAudited(long timestampMs, AuditAction action) implements MetadataRecord {}
+
+    /** Removes the events below {@code endSequence} from the image, after an object in the bucket has received them. */
+    record AuditObjectWritten(long endSequence) implements MetadataRecord {}
 
     record AclsChanged(List<AclEntry> addedAcls, List<AclEntry> removedAcls) implements MetadataRecord {}
 

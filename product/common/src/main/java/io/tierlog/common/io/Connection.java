@@ -12,4 +12,9 @@ public interface Connection {
 
     /** Closes the connection. Its handler receives no further call. Frames that the socket has not accepted are dropped. */
     void close();
+
+    /** Returns the IP address of the peer, for the audit log. */
+    default String getRemoteHost() {
+        return "unknown";
+    }
 }

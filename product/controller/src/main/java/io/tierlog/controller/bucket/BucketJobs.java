@@ -43,6 +43,7 @@ public final class BucketJobs {
     private final SnapshotPublisher publisher;
     private final DeletionJob deletionJob;
     private final BucketMonitor monitor;
+    private final AuditArchiver auditArchiver;
     private final AbortedUploadSearch abortedUploadSearch;
     private final GenerationCheck generationCheck;
     private final Host host;
@@ -72,6 +73,7 @@ public final class BucketJobs {
                 generationCheck,
                 backoffFactory,
                 publisher::getPublishedIndex);
+        this.auditArchiver = new AuditArchiver(loop, worker, store, host, generationCheck, backoffFactory.get());
         this.monitor = new BucketMonitor(loop, worker, store, generationCheck, publisher);
         this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
@@ -93,6 +95,7 @@ public final class BucketJobs {
      */
     public @Nullable CompletableFuture<Void> prepareRequest(ControllerRequest<?> request) {
         return switch (request) {
+            case ControllerRequest.Attributed<?> attributed -> prepareRequest(attributed.request());
             case ControllerRequest.ConfirmSnapshot _ -> publisher.awaitRequiredChanges();
             case ControllerRequest.DescribeCopies describe -> searchAbortedUploads(describe.partitionId());
             case ControllerRequest.RecoverPartition recover -> searchAbortedUploads(recover.partitionId());
@@ -114,5 +117,6 @@ public final class BucketJobs {
     /** Notes the records of a committed entry. */
     public void handleRecords(List<MetadataRecord> records) {
         publisher.handleRecords(records);
+        auditArchiver.handleRecords(records);
     }
 }

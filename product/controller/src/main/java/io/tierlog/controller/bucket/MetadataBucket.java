@@ -2,6 +2,7 @@ package io.tierlog.controller.bucket;
 
 import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.decision.Restoration;
 import io.tierlog.objectformat.MetadataListing;
@@ -10,6 +11,7 @@ import io.tierlog.objectstore.ObjectListings;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +65,16 @@ public final class MetadataBucket {
     /** Writes a marker or a probe, of which only the key is read. */
     public CompletableFuture<Void> putEmptyObject(String key) {
         return store.putObject(key, ByteBuffer.allocate(0));
+    }
+
+    /** Writes an object, checks that the store returns it, and returns its size. */
+    CompletableFuture<Integer> writeAndReadBack(String key, byte[] content) {
+        return store.putObject(key, ByteBuffer.wrap(content))
+                .thenCompose(_ -> store.getObject(key))
+                .thenCompose(storedContent -> Arrays.equals(storedContent, content)
+                        ? CompletableFuture.completedFuture(content.length)
+                        : CompletableFuture.failedFuture(new CorruptDataException(
+                                "The store returns other bytes than were written to key=" + key)));
     }
 
     private CompletableFuture<Integer> claimFirstFreeGeneration(UUID clusterId, int generation) {

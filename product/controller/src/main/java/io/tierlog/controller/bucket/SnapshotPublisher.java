@@ -1,7 +1,6 @@
 package io.tierlog.controller.bucket;
 
 import io.tierlog.common.Backoff;
-import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
@@ -13,10 +12,8 @@ import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -192,7 +189,7 @@ final class SnapshotPublisher {
         lastSeenNextDeletionId = image.deletionQueue().nextDeletionId();
         loop.handleCompletion(
                 worker.submit(() -> SnapshotId.encodeSnapshot(image))
-                        .thenCompose(content -> writeAndReadBack(id.formatKey(), content)),
+                        .thenCompose(content -> new MetadataBucket(store).writeAndReadBack(id.formatKey(), content)),
                 sizeBytes -> {
                     metrics.snapshotCount().increment();
                     lastSizeBytes = sizeBytes;
@@ -209,15 +206,6 @@ final class SnapshotPublisher {
                     raiseUrgency(writtenUrgency);
                     retrySnapshot(error);
                 });
-    }
-
-    private CompletableFuture<Integer> writeAndReadBack(String key, byte[] content) {
-        return store.putObject(key, ByteBuffer.wrap(content))
-                .thenCompose(_ -> store.getObject(key))
-                .thenCompose(storedContent -> Arrays.equals(storedContent, content)
-                        ? CompletableFuture.completedFuture(content.length)
-                        : CompletableFuture.failedFuture(new CorruptDataException(
-                                "The store returns other bytes than were written to key=" + key)));
     }
 
     private void recordVerifiedSnapshot(SnapshotId id) {
@@ -286,6 +274,8 @@ final class SnapshotPublisher {
 
     private static Urgency classifyRecord(MetadataRecord record) {
         return switch (record) {
+            case MetadataRecord.ActionAudited audited ->
+                audited.action().denied() ? Urgency.PERIODIC : Urgency.RETENTION;
             case MetadataRecord.ClusterTimeAdvanced _ -> Urgency.NONE;
             case MetadataRecord.ProducerIdsAllocated _,
                     MetadataRecord.UploadBegun _,
@@ -295,14 +285,17 @@ final class SnapshotPublisher {
                     MetadataRecord.SegmentsReplaced _,
                     MetadataRecord.CompactionCompleted _,
                     MetadataRecord.GapPublished _,
+                    MetadataRecord.AuditObjectWritten _,
                     MetadataRecord.TailEndsConfirmed _,
                     MetadataRecord.TailStreamRemoved _,
                     MetadataRecord.OffsetsReserved _,
                     MetadataRecord.CommittedLogsAdvanced _,
                     MetadataRecord.DeletionsConfirmed _ -> Urgency.PERIODIC;
             // A restore takes the replicas that may hold the tail from the snapshot.
-            case MetadataRecord.LogStartAdvanced _, MetadataRecord.BrokerChanged _, MetadataRecord.PartitionChanged _ ->
-                Urgency.RETENTION;
+            case MetadataRecord.LogStartAdvanced _,
+                    MetadataRecord.HiddenRangesChanged _,
+                    MetadataRecord.BrokerChanged _,
+                    MetadataRecord.PartitionChanged _ -> Urgency.RETENTION;
             case MetadataRecord.TailStreamTrimmed _ -> Urgency.RETENTION;
             case MetadataRecord.TailStreamChanged(TailStream stream) ->
                 stream.status() == TailStream.Status.OPEN ? Urgency.IMMEDIATE : Urgency.PERIODIC;

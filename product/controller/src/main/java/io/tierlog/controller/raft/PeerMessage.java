@@ -32,6 +32,9 @@ sealed interface PeerMessage {
 
     record OverrideVoteGate() implements PeerMessage {}
 
+    /** Asks the leader to add a completed command about the controller {@code nodeId} to the audit log. */
+    record RecordCommand(String operation, int nodeId, String oldValue, String newValue) implements PeerMessage {}
+
     record Done() implements PeerMessage {}
 
     /** The reply to any request that failed. */

@@ -21,7 +21,7 @@ final class PeerServer implements AutoCloseable {
 
     /** Answers one request; it may block. */
     interface Handler {
-        PeerMessage handleRequest(PeerMessage request) throws IOException;
+        PeerMessage handleRequest(PeerMessage request, String callerHost) throws IOException;
     }
 
     private final EventLoop loop;
@@ -48,9 +48,9 @@ final class PeerServer implements AutoCloseable {
         });
     }
 
-    private PeerMessage computeReply(PeerMessage request) {
+    private PeerMessage computeReply(PeerMessage request, String callerHost) {
         try {
-            return handler.handleRequest(request);
+            return handler.handleRequest(request, callerHost);
         } catch (IOException | RuntimeException e) {
             LOG.debug("Call {} failed", request.getClass().getSimpleName(), e);
             return new PeerMessage.Failure(Objects.requireNonNullElse(e.getMessage(), e.toString()));
@@ -59,9 +59,11 @@ final class PeerServer implements AutoCloseable {
 
     private final class Caller implements ConnectionHandler {
         private final Connection connection;
+        private final String host;
 
         Caller(Connection connection) {
             this.connection = connection;
+            this.host = connection.getRemoteHost();
         }
 
         @Override
@@ -85,7 +87,7 @@ final class PeerServer implements AutoCloseable {
             }
             activeCallCount++;
             executor.execute(() -> {
-                PeerMessage reply = computeReply(request.message());
+                PeerMessage reply = computeReply(request.message(), host);
                 loop.execute(() -> {
                     activeCallCount--;
                     sendReply(request, reply);

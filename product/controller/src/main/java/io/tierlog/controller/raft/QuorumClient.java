@@ -89,6 +89,11 @@ public final class QuorumClient {
                 member.raftAddress(), new PeerMessage.OverrideVoteGate(), PeerMessage.Done.class, OVERRIDE_TIMEOUT);
     }
 
+    /** Adds a command about the controller {@code nodeId} to the audit log. It fails unless a controller is active. */
+    public void recordCommand(String operation, int nodeId, String oldValue, String newValue) throws IOException {
+        callLeader(new PeerMessage.RecordCommand(operation, nodeId, oldValue, newValue));
+    }
+
     private void callLeader(PeerMessage request) throws IOException {
         MemberStatus leader = describeQuorum().stream()
                 .filter(status -> status.report() != null && status.report().role() == MemberReport.Role.LEADER)

@@ -6,6 +6,8 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.controller.consensus.ConsensusLog.StateMachine;
+import io.tierlog.metadata.access.AuditAction;
+import io.tierlog.metadata.access.Requester;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -13,6 +15,8 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +28,7 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
     /** The time for a new member to receive the snapshot and the log. */
     static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofSeconds(60);
 
+    private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
     private final NodeEnvironment environment;
@@ -35,6 +40,7 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
     private final MembershipChanger membershipChanger;
     private final MemberSupervisor supervisor;
     private volatile @Nullable StateMachine stateMachine;
+    private volatile Function<AuditAction, CompletableFuture<Void>> auditRecorder = _ -> CompletableFuture.allOf();
 
     // Owned by the loop.
     private long publishedTerm = NOT_LEADER;
@@ -112,6 +118,11 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         }
     }
 
+    /** Sets the function that adds an operator's command to the audit log. */
+    public void setAuditRecorder(Function<AuditAction, CompletableFuture<Void>> recorder) {
+        auditRecorder = recorder;
+    }
+
     public MemberReport createReport() {
         return supervisor.createReport();
     }
@@ -137,7 +148,7 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         });
     }
 
-    private PeerMessage handleRequest(PeerMessage request) throws IOException {
+    private PeerMessage handleRequest(PeerMessage request, String callerHost) throws IOException {
         if (request instanceof PeerMessage.GetReport) {
             return new PeerMessage.Report(createReport());
         }
@@ -153,10 +164,24 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
             case PeerMessage.AddMember(int nodeId, Endpoint address) ->
                 membershipChanger.addMember(currentMember, nodeId, address);
             case PeerMessage.RemoveMember(int nodeId) -> membershipChanger.removeMember(currentMember, nodeId);
+            case PeerMessage.RecordCommand command -> recordCommand(command, callerHost);
             case PeerMessage.OverrideVoteGate _ -> overrideVoteGate(currentMember);
             default -> throw new PeerCallException(request.getClass().getSimpleName() + " is not a request");
         }
         return new PeerMessage.Done();
+    }
+
+    private void recordCommand(PeerMessage.RecordCommand command, String callerHost) {
+        auditRecorder
+                .apply(new AuditAction(
+                        Requester.createForNode(callerHost),
+                        command.operation(),
+                        "controller:" + command.nodeId(),
+                        false,
+                        command.oldValue(),
+                        command.newValue()))
+                .orTimeout(AUDIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private void overrideVoteGate(RatisMember gatedMember) throws IOException {

@@ -6,9 +6,12 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.controller.ControllerProcess;
 import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.access.AuditAction;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.decision.Restoration;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
@@ -39,7 +42,20 @@ public final class ClusterRestorer {
         RunningClusterCheck.requireStoppedControllers(config, selectedId);
         RunningClusterCheck.requireUnansweredProbe(store, selectedId);
         Result result = restoreImage(store, selectedId);
-        ControllerProcess.formatFromImage(config, result.image());
+        AuditAction action = new AuditAction(
+                Requester.createForNode(config.advertisedHost()),
+                "Restore",
+                "cluster",
+                false,
+                "snapshotGeneration="
+                        + Objects.requireNonNull(result.image().restoreState()).generation(),
+                "generation=" + result.image().generation());
+        ControllerProcess.formatFromImage(
+                config,
+                result.image()
+                        .applyEntry(
+                                result.image().position(),
+                                List.of(new MetadataRecord.ActionAudited(System.currentTimeMillis(), action))));
         return result.report();
     }
 

@@ -3,6 +3,8 @@ package io.tierlog.metadata.codec;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
 import io.tierlog.common.format.FeatureLevels;
+import io.tierlog.metadata.AuditEvent;
+import io.tierlog.metadata.AuditLog;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DeletionQueue;
 import io.tierlog.metadata.MetadataImage;
@@ -46,7 +48,9 @@ record Snapshot(
         List<QuotasChanged> quotas,
         @AddedField List<CommittedLogEntry> committedLogs,
         @AddedField @Nullable RestoreState restoreState,
-        @AddedField @Nullable TailSnapshot tail) {
+        @AddedField @Nullable TailSnapshot tail,
+        @AddedField long nextAuditSequence,
+        @AddedField List<AuditEvent> auditEvents) {
 
     record PartitionGap(PartitionId partitionId, UnpublishedGap gap) {}
 
@@ -73,7 +77,9 @@ record Snapshot(
                 listEntries(access.quotas(), QuotasChanged::new),
                 listEntries(image.committedLogs(), CommittedLogEntry::new),
                 image.restoreState(),
-                TailSnapshot.fromStreams(image.tail()));
+                TailSnapshot.fromStreams(image.tail()),
+                image.auditLog().nextSequence(),
+                image.auditLog().events());
     }
 
     MetadataImage toImage() {
@@ -109,7 +115,8 @@ record Snapshot(
                 committedLogs.stream()
                         .collect(TreePMap.toTreePMap(CommittedLogEntry::partitionId, CommittedLogEntry::log)),
                 restoreState,
-                tail == null ? TailStreams.EMPTY : tail.toStreams());
+                tail == null ? TailStreams.EMPTY : tail.toStreams(),
+                AuditLog.fromEvents(nextAuditSequence, auditEvents));
     }
 
     static <K, V, T> List<T> listEntries(Map<K, V> map, BiFunction<K, V, T> factory) {

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  * @param cannotReach tests whether the first broker reports that the second one's replication port does not answer. It too
  *     affects only availability
  * @param currentTimeMs the cluster time that a tick would set now; the image's is only that of the last tick
+ * @param wallClockMs the time of audit events; no other decision depends on it
  * @param deletionDelayMs how long a deletion by an operator can be undone
  */
 public record DecisionInputs(
@@ -21,9 +22,10 @@ public record DecisionInputs(
         BiPredicate<Integer, Integer> cannotReach,
         LogReports logReports,
         LongSupplier currentTimeMs,
+        LongSupplier wallClockMs,
         long deletionDelayMs) {
     /** Creates inputs for a caller whose cluster time stands still between its ticks, and that deletes without a delay. */
     public DecisionInputs(RandomGenerator random, IntPredicate hasRecentHeartbeat, LogReports logReports) {
-        this(random, hasRecentHeartbeat, (_, _) -> false, logReports, () -> Long.MIN_VALUE, 0);
+        this(random, hasRecentHeartbeat, (_, _) -> false, logReports, () -> Long.MIN_VALUE, () -> 0, 0);
     }
 }

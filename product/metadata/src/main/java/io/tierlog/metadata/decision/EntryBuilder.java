@@ -40,6 +40,7 @@ public final class EntryBuilder {
     private final TopicDecisions topics;
     private final DeletionDecisions deletions;
     private final HoldDecisions holds;
+    private final AuditDecisions audit;
     private final AccessDecisions access;
     private final TailDecisions tail;
 
@@ -55,6 +56,7 @@ public final class EntryBuilder {
         recovery = new RecoveryDecisions(entry, elections, checks, detachedSegments);
         deletions = new DeletionDecisions(entry);
         holds = new HoldDecisions(entry);
+        audit = new AuditDecisions(entry);
         topics = new TopicDecisions(entry, deletions);
         access = new AccessDecisions(entry);
         tail = new TailDecisions(entry);
@@ -109,7 +111,10 @@ public final class EntryBuilder {
      */
     public long registerBroker(BrokerStart start) {
         requireFormat();
-        return brokers.registerBroker(start);
+        BrokerRegistration previous = getImage().getBroker(start.brokerId());
+        long brokerEpoch = brokers.registerBroker(start);
+        audit.recordRegistration(previous, entry.requireBroker(start.brokerId()));
+        return brokerEpoch;
     }
 
     /** Adopts the assignments that a broker has stored, if the image was restored from older ones. It precedes the registration. */
@@ -182,6 +187,11 @@ public final class EntryBuilder {
         deletions.purgeDueDeletions();
     }
 
+    /** Records that an object in the bucket holds the audit events below {@code endSequence}. */
+    public void confirmAuditObject(long endSequence) {
+        entry.addRecord(new MetadataRecord.AuditObjectWritten(endSequence));
+    }
+
     /** Removes completed deletions from the queue, and queues aborted uploads for their second pass. */
     public void confirmDeletions(List<Long> deletionIds) {
         List<Long> queuedIds = deletionIds.stream()
@@ -211,6 +221,10 @@ public final class EntryBuilder {
 
     private Object dispatchRequest(ControllerRequest<?> request) {
         switch (request) {
+            case ControllerRequest.Attributed<?> attributed -> {
+                return audit.decideRequest(attributed, this::decideRequest);
+            }
+            case ControllerRequest.RecordActions actions -> audit.recordActions(actions.actions());
             case ControllerRequest.CreateTopic create -> {
                 return topics.createTopic(create);
             }
@@ -286,7 +300,10 @@ public final class EntryBuilder {
             case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(delete.topicId());
             case ControllerRequest.UndeleteTopic undelete ->
                 deletions.undeleteTopic(undelete.topicId(), undelete.name());
-            case ControllerRequest.PurgeTopic purge -> deletions.purgeTopic(purge.topicId());
+            case ControllerRequest.PurgeTopic purge -> {
+                deletions.purgeTopic(purge.topicId());
+                getTailDecisions().retireStreams();
+            }
             case ControllerRequest.CreateHold create -> holds.createHold(create.topicId(), create.hold());
             case ControllerRequest.DeleteHold delete -> holds.deleteHold(delete.name());
             case ControllerRequest.EnableDeletion _ -> entry.addRecord(new MetadataRecord.DeletionEnabled());

@@ -64,7 +64,8 @@ public final class Restoration {
                 snapshot.accessControl(),
                 snapshot.committedLogs(),
                 RestoreState.fromSnapshot(snapshot),
-                snapshot.tail().restoreStreams(generation));
+                snapshot.tail().restoreStreams(generation),
+                snapshot.auditLog());
         for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
             image = image.applyEntry(image.position(), UnknownPartitions.createRecords(image, found.getKey()));
             image = extendChain(image, found.getKey(), found.getValue());

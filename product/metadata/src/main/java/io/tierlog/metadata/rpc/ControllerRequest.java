@@ -12,7 +12,9 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.access.QuotaEntity;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
 import java.util.List;
@@ -22,6 +24,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to the active controller, whose result has the type {@code R}. */
 public sealed interface ControllerRequest<R> {
+    /** Returns this request as one that a client has caused. */
+    default ControllerRequest<R> withRequester(Requester requester) {
+        return new Attributed<>(requester, this);
+    }
+
+    /** Has the effect and the result of {@code request}, and records its change in the audit log. */
+    record Attributed<R>(Requester requester, ControllerRequest<R> request) implements ControllerRequest<R> {}
+
+    /** Adds to the audit log what no request to the controller describes, such as denied attempts. */
+    record RecordActions(List<AuditAction> actions) implements ControllerRequest<Done> {}
+
     /** The result of a request that has no other. */
     record Done() {}
 

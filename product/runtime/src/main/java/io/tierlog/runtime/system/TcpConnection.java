@@ -9,6 +9,7 @@ import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.Network;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -79,6 +80,13 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
             writeFrame(channel, frame);
             channel.flush();
         }
+    }
+
+    @Override
+    public String getRemoteHost() {
+        return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
+                ? address.getHostString()
+                : Connection.super.getRemoteHost();
     }
 
     @Override
