@@ -15,6 +15,7 @@ import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
@@ -100,7 +101,17 @@ public interface LogService {
     CompletableFuture<LogPosition> findEpochEnd(PartitionId partitionId, int leaderEpoch, int requestedEpoch);
 
     /** Hides the records below {@code offset}, or below the high watermark for -1, and returns the log start offset. */
-    CompletableFuture<Long> deleteRecords(PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs);
+    CompletableFuture<Long> deleteRecords(
+            PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs, @Nullable Requester requester);
+
+    /** Like the method above, without an event in the audit log. */
+    default CompletableFuture<Long> deleteRecords(
+            PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs) {
+        return deleteRecords(partitionId, leaderEpoch, offset, timeoutMs, null);
+    }
+
+    /** Completes once no WAL, spare or reused file of this broker holds a record of a segment that it has removed. */
+    CompletableFuture<Void> eraseRemovedRecords();
 
     /**
      * Completes when every record that was committed before the call is uploaded.

@@ -28,6 +28,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
@@ -189,12 +190,20 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<Long> deleteRecords(PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs) {
+    public CompletableFuture<Void> eraseRemovedRecords() {
+        return CompletableFuture.allOf(shards.stream()
+                .map(owner -> owner.callOnShard(owner::eraseRemovedRecords))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public CompletableFuture<Long> deleteRecords(
+            PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs, @Nullable Requester requester) {
         return runLeaderRequest(
                 partitionId,
                 leaderEpoch,
                 timeoutMs,
-                (LeaderRequest<Long> request) -> LogAdministration.deleteRecords(request, offset));
+                (LeaderRequest<Long> request) -> LogAdministration.deleteRecords(request, offset, requester));
     }
 
     @Override

@@ -133,6 +133,10 @@ final class Shard implements PartitionLookup {
         return replicas.values();
     }
 
+    CompletableFuture<Void> eraseRemovedRecords() {
+        return logStore.eraseRemovedRecords();
+    }
+
     CompletableFuture<List<ReplicaStatus>> describeReplicas() {
         List<ReplicaStatus> statuses = new ArrayList<>();
         CompletableFuture<List<ReplicaStatus>> result = new CompletableFuture<>();

@@ -3,6 +3,7 @@ package io.tierlog.cli;
 import io.tierlog.cli.client.AclCommand;
 import io.tierlog.cli.client.ConsumeCommand;
 import io.tierlog.cli.client.GroupCommand;
+import io.tierlog.cli.client.HoldCommand;
 import io.tierlog.cli.client.ProduceCommand;
 import io.tierlog.cli.client.QuotaCommand;
 import io.tierlog.cli.client.TopicCommand;
@@ -12,6 +13,7 @@ import io.tierlog.cli.demo.DemoCommand;
 import io.tierlog.cli.node.FormatCommand;
 import io.tierlog.cli.node.ServerCommand;
 import io.tierlog.cli.node.StoreCommand;
+import io.tierlog.cli.operator.AuditCommand;
 import io.tierlog.cli.operator.ControllerCommand;
 import io.tierlog.cli.operator.FlushCommand;
 import io.tierlog.cli.operator.LocateCommand;
@@ -60,6 +62,8 @@ public final class TierlogCommand {
             TopicCommand.class,
             GroupCommand.class,
             UserCommand.class,
+            HoldCommand.class,
+            AuditCommand.class,
             AclCommand.class,
             QuotaCommand.class,
             ProduceCommand.class,

@@ -27,8 +27,8 @@ public record ControllerConfig(
         int snapshotChunkBytes,
         BucketConfig bucket,
         Duration deletionDelay) {
-    public static ControllerConfig createDefault(Endpoint listenAddress) {
-        return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20, Duration.ZERO);
+    public static ControllerConfig createDefault(Endpoint listenAddress, Duration deletionDelay) {
+        return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20, deletionDelay);
     }
 
     /** Returns the default timeouts with other size limits. */

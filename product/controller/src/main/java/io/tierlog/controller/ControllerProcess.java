@@ -39,8 +39,11 @@ public final class ControllerProcess implements AutoCloseable {
         NodeEnvironment environment = system.getEnvironment();
         this.store = S3ObjectStore.create(config, environment.metrics());
         this.log = new RatisConsensusLog(environment, raftConfig);
-        this.controller =
-                new Controller(environment, ControllerConfig.createDefault(config.listenAddress()), log, store);
+        this.controller = new Controller(
+                environment,
+                ControllerConfig.createDefault(config.listenAddress(), config.deletionDelay()),
+                log,
+                store);
     }
 
     /** Starts a controller. With an empty data directory it joins the running quorum, and never creates one. */

@@ -9,6 +9,8 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.server.admin.AlterConfigsHandler;
 import io.tierlog.server.admin.AlterPartitionReassignmentsHandler;
 import io.tierlog.server.admin.CreatePartitionsHandler;
@@ -43,6 +45,7 @@ import io.tierlog.server.operator.VerificationOperations;
 import io.tierlog.server.produce.BatchAppender;
 import io.tierlog.server.security.AclHandlers;
 import io.tierlog.server.security.CredentialHandlers;
+import io.tierlog.server.security.DenialRecorder;
 import io.tierlog.server.security.QuotaHandlers;
 import io.tierlog.server.security.SaslHandlers;
 import io.tierlog.server.session.ClientQuotas;
@@ -97,6 +100,14 @@ final class KafkaServer {
 
     /** Starts listening on the configured addresses. */
     KafkaListener startListener(ProcessBudget budget) throws IOException {
+        AccessPolicy policy = security.policy();
+        if (policy != null) {
+            DenialRecorder recorder = new DenialRecorder(
+                    broker.getLogServices().getFirst().getEventLoop(),
+                    broker.getControllerClient(),
+                    Requester.createForNode(config.advertisedHost()));
+            policy.setDenialListener(recorder::recordDenial);
+        }
         BackgroundRequests largeRequests = createQueue("large-requests");
         BackgroundRequests scanningRequests = createQueue("scanning-requests");
         Function<LogService, KafkaListener.Shard> createShard =

@@ -4,15 +4,17 @@ import io.tierlog.broker.partition.ReadablePartition;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.write.PartitionWriter;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's part of DeleteRecords and of {@code flush}. */
 public final class LogAdministration {
     private LogAdministration() {}
 
     /** Completes {@code request} with the earliest offset after the log start offset is raised to {@code offset} (-1: the high watermark). */
-    public static void deleteRecords(LeaderRequest<Long> request, long offset) {
+    public static void deleteRecords(LeaderRequest<Long> request, long offset, @Nullable Requester requester) {
         ServedPartition partition = request.getPartition();
         request.awaitConfirmation(() -> {
             long highWatermark = partition.getRecords().getHighWatermark();
@@ -27,10 +29,9 @@ public final class LogAdministration {
             if (logStartOffset <= partition.getRemoteLog().logStartOffset()) {
                 respond.run();
             } else {
-                request.awaitController(
-                        new ControllerRequest.AdvanceLogStart(
-                                partition.getPartitionId(), partition.getState().leaderEpoch(), logStartOffset, -1),
-                        respond);
+                var change = new ControllerRequest.AdvanceLogStart(
+                        partition.getPartitionId(), partition.getState().leaderEpoch(), logStartOffset, -1);
+                request.awaitController(requester == null ? change : change.withRequester(requester), respond);
             }
         });
     }

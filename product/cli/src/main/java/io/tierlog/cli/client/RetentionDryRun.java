@@ -1,20 +1,23 @@
 package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.CommandException;
+import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.cli.support.TextTable;
+import io.tierlog.common.Endpoint;
+import io.tierlog.common.RequestException;
 import io.tierlog.common.Units;
 import io.tierlog.runtime.system.ParallelCalls;
-import io.tierlog.server.operator.ClusterDescription;
-import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.server.operator.RetentionPreviews;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.common.Node;
 
 /**
  * What a change of a topic's settings would delete now. This is the document of {@code topic alter --dry-run --json}.
@@ -27,28 +30,33 @@ record RetentionDryRun(String topic, int partitionCount, long deletedBytes, List
     /** The offsets {@code [startOffset, endOffset)} of one partition, and their size as produced. */
     record Deletion(int partition, long startOffset, long endOffset, long sizeBytes) {}
 
-    /** Queries every leader. It fails unless all partitions are covered, since a partial result would understate the deletion. */
-    static RetentionDryRun fetchResult(OperatorClient client, OperatorRequest.PreviewRetention request)
-            throws IOException, InterruptedException {
-        ClusterDescription cluster = client.sendRequest(new OperatorRequest.DescribeCluster());
-        List<PartitionEntry> entries = cluster.topics().stream()
-                .filter(entry -> entry.name().equals(request.topic()))
-                .findFirst()
-                .orElseThrow(() -> new CommandException("The topic " + request.topic() + " does not exist"))
-                .partitions();
-        Set<Integer> leaderIds = entries.stream().map(PartitionEntry::leaderId).collect(Collectors.toSet());
+    /** Queries every broker. It fails unless all partitions are covered, since a partial result would understate the deletion. */
+    static RetentionDryRun fetchResult(
+            OperatorClient client, Collection<Node> brokers, OperatorRequest.PreviewRetention request)
+            throws InterruptedException {
+        List<Exception> failures = new CopyOnWriteArrayList<>();
+        List<RetentionPreviews> answers = ParallelCalls.applyToAll(brokers, broker -> {
+            try {
+                return client.sendRequest(new Endpoint(broker.host(), broker.port()), request);
+            } catch (IOException | RequestException failure) {
+                failures.add(failure);
+                return new RetentionPreviews(0, List.of());
+            }
+        });
+        int partitionCount = answers.stream()
+                .mapToInt(RetentionPreviews::topicPartitionCount)
+                .reduce(1, Math::max);
         SortedMap<Integer, RetentionPreview> previews = new TreeMap<>();
-        ParallelCalls.applyToAll(
-                        cluster.brokers().stream()
-                                .filter(broker -> leaderIds.contains(broker.brokerId()))
-                                .toList(),
-                        broker -> client.sendRequest(broker.address(), request))
-                .forEach(answer -> answer.partitions()
-                        .forEach(preview -> previews.put(preview.partitionId().index(), preview)));
-        if (previews.size() < entries.size()) {
+        answers.forEach(answer -> answer.partitions()
+                .forEach(preview -> previews.put(preview.partitionId().index(), preview)));
+        if (previews.size() < partitionCount && !failures.isEmpty()) {
+            throw new CommandException(
+                    "The dry run would be incomplete: " + FailureMessages.describeFailure(failures.getFirst()));
+        }
+        if (previews.size() < partitionCount) {
             throw new CommandException(
                     "%d of %d partitions have no leader or have just changed it, so the dry run would be incomplete; see 'tierlog status'"
-                            .formatted(entries.size() - previews.size(), entries.size()));
+                            .formatted(partitionCount - previews.size(), partitionCount));
         }
         List<Deletion> deletions = previews.values().stream()
                 .filter(preview ->

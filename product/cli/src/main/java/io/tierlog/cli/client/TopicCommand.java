@@ -32,13 +32,15 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "topic",
-        description = "Create, list, describe, alter or delete topics.",
+        description = "Create, list, describe, alter, delete, undelete or purge topics.",
         subcommands = {
             TopicCommand.Create.class,
             TopicCommand.ListNames.class,
             TopicCommand.Describe.class,
             TopicCommand.Alter.class,
-            TopicCommand.Delete.class
+            TopicCommand.Delete.class,
+            UndeleteCommand.class,
+            PurgeCommand.class
         })
 @SuppressWarnings("NullAway.Init")
 public final class TopicCommand {
@@ -229,24 +231,28 @@ public final class TopicCommand {
                             .all()
                             .get();
                 }
-            }
-            if (dryRun) {
-                RetentionDryRun result = RetentionDryRun.fetchResult(
-                        createOperatorClient(), new OperatorRequest.PreviewRetention(topic, settings, deletedSettings));
-                printResult(result, result.formatText());
-            } else {
-                printResult(Map.of("topic", topic), "Altered " + topic);
+                if (dryRun) {
+                    RetentionDryRun result = RetentionDryRun.fetchResult(
+                            createOperatorClient(),
+                            admin.describeCluster().nodes().get(),
+                            new OperatorRequest.PreviewRetention(topic, settings, deletedSettings));
+                    printResult(result, result.formatText());
+                } else {
+                    printResult(Map.of("topic", topic), "Altered " + topic);
+                }
             }
         }
     }
 
-    @Command(name = "delete", description = "Delete a topic with all its records, in both tiers.")
+    @Command(name = "delete", description = "Delete a topic. 'topic undelete' can restore it for deletion.delay.ms.")
     static final class Delete extends SingleTopicCommand {
         @Override
         protected void runCommand() throws Exception {
             try (Admin admin = createAdmin()) {
                 admin.deleteTopics(List.of(topic)).all().get();
                 printResult(Map.of("topic", topic), "Deleted " + topic);
+                printMessage(
+                        "Its records stay in the bucket for deletion.delay.ms; see 'topic undelete' and 'topic purge'");
             }
         }
     }

@@ -1,7 +1,7 @@
 package io.tierlog.cli.cluster;
 
 import io.tierlog.cli.cluster.NodeName.Kind;
-import io.tierlog.cli.operator.ClusterFlusher;
+import io.tierlog.cli.support.ClusterFlusher;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.cli.support.Polling;

@@ -6,7 +6,7 @@ import io.tierlog.cli.cluster.ClusterLayout;
 import io.tierlog.cli.cluster.ClusterStarter;
 import io.tierlog.cli.cluster.ClusterStopper;
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.cli.operator.ClusterFlusher;
+import io.tierlog.cli.support.ClusterFlusher;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.Polling;
 import io.tierlog.common.Units;

@@ -2,6 +2,8 @@ package io.tierlog.cli.operator;
 
 import io.tierlog.cli.node.ConfigOption;
 import io.tierlog.cli.support.BaseCommand;
+import io.tierlog.cli.support.CommandException;
+import io.tierlog.cli.support.Retries;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.Endpoint;
 import io.tierlog.controller.raft.MemberReport;
@@ -9,6 +11,7 @@ import io.tierlog.controller.raft.QuorumClient;
 import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -44,10 +47,10 @@ public final class ControllerCommand {
         @Mixin
         ConfigOption configOption = new ConfigOption();
 
-        abstract void runWithQuorum(QuorumClient quorum) throws IOException;
+        abstract void runWithQuorum(QuorumClient quorum) throws IOException, InterruptedException;
 
         @Override
-        protected final void runCommand() throws IOException {
+        protected final void runCommand() throws IOException, InterruptedException {
             Collection<Endpoint> addresses = controllers.isEmpty()
                     ? readConfiguredAddresses()
                     : controllers.stream()
@@ -58,6 +61,19 @@ public final class ControllerCommand {
                     : NodeSecurity.DISABLED;
             try (SystemEnvironment system = SystemEnvironment.create(security)) {
                 runWithQuorum(new QuorumClient(system.getEnvironment(), addresses));
+            }
+        }
+
+        /** The command itself may cause an election, so its event is sent afterwards, to whichever controller is active. */
+        final void recordCommand(QuorumClient quorum, String operation, int nodeId, String oldValue, String newValue)
+                throws InterruptedException {
+            try {
+                Retries.repeatRequest(
+                        Duration.ofSeconds(10),
+                        "Warning: the command has succeeded, but is not in the audit log",
+                        () -> quorum.recordCommand(operation, nodeId, oldValue, newValue));
+            } catch (CommandException failure) {
+                printMessage(String.valueOf(failure.getMessage()));
             }
         }
 
@@ -88,7 +104,7 @@ public final class ControllerCommand {
                 @Nullable String peerId) {}
 
         @Override
-        void runWithQuorum(QuorumClient quorum) throws IOException {
+        void runWithQuorum(QuorumClient quorum) throws IOException, InterruptedException {
             List<Member> members = quorum.describeQuorum().stream()
                     .map(ListMembers::describeMember)
                     .toList();
@@ -141,8 +157,9 @@ public final class ControllerCommand {
         String address;
 
         @Override
-        void runWithQuorum(QuorumClient quorum) throws IOException {
+        void runWithQuorum(QuorumClient quorum) throws IOException, InterruptedException {
             quorum.addMember(nodeId, parseAddress(address));
+            recordCommand(quorum, "AddController", nodeId, "", "address=" + address);
             printResult(
                     Map.of("added", nodeId),
                     "Added controller %d. Add it to the controllers setting of every broker, and restart them one by one."
@@ -156,8 +173,9 @@ public final class ControllerCommand {
         int nodeId;
 
         @Override
-        void runWithQuorum(QuorumClient quorum) throws IOException {
+        void runWithQuorum(QuorumClient quorum) throws IOException, InterruptedException {
             quorum.removeMember(nodeId);
+            recordCommand(quorum, "RemoveController", nodeId, "member", "");
             printResult(
                     Map.of("removed", nodeId),
                     "Removed controller %d. Remove it from the controllers setting of every node.".formatted(nodeId));
@@ -177,8 +195,9 @@ public final class ControllerCommand {
         int nodeId;
 
         @Override
-        void runWithQuorum(QuorumClient quorum) throws IOException {
+        void runWithQuorum(QuorumClient quorum) throws IOException, InterruptedException {
             quorum.overrideVoteGate(nodeId);
+            recordCommand(quorum, "OverrideVoteGate", nodeId, "gated", "voting");
             printResult(Map.of("overridden", nodeId), "Controller %d may vote until its next start.".formatted(nodeId));
         }
     }

@@ -1,6 +1,7 @@
 package io.tierlog.cli.operator;
 
 import io.tierlog.cli.support.ClientCommand;
+import io.tierlog.cli.support.ClusterFlusher;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

@@ -7,6 +7,7 @@ import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.Units;
 import io.tierlog.metadata.PartitionHealth;
+import io.tierlog.server.operator.PendingDeletionSummary;
 import io.tierlog.server.status.ClockStatus;
 import io.tierlog.server.status.ClusterStatus;
 import io.tierlog.server.status.ClusterStatus.Partition;
@@ -58,6 +59,17 @@ public final class StatusCommand extends ClientCommand {
                 status.topics().stream().filter(entry -> !entry.internal()).toList();
         text.append('\n').append(topics.isEmpty() ? "No topics\n" : formatTopics(topics));
         for (Topic entry : status.topics()) {
+            PendingDeletionSummary deletion = entry.pendingDeletion();
+            if (deletion != null) {
+                text.append("Pending deletion: %s (%s); %s\n"
+                        .formatted(
+                                entry.name(),
+                                deletion.formatParts(),
+                                deletion.remainingMs() > 0
+                                        ? "'topic undelete' can undo it for "
+                                                + Units.formatDuration(deletion.remainingMs())
+                                        : "its purge waits for a hold or for enable-deletion"));
+            }
             for (Partition partition : entry.partitions()) {
                 partition
                         .metadata()

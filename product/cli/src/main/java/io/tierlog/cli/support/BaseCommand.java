@@ -2,6 +2,7 @@ package io.tierlog.cli.support;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -62,6 +63,10 @@ public abstract class BaseCommand implements Callable<Integer> {
     protected final boolean beginStreamedResult() {
         resultPrinted = true;
         return json;
+    }
+
+    protected final PrintWriter getOutput() {
+        return commandSpec.commandLine().getOut();
     }
 
     protected final boolean isJsonRequested() {

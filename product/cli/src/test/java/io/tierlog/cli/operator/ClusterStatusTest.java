@@ -156,7 +156,7 @@ class ClusterStatusTest {
                         controllerReachable ? null : "its log is old",
                         null)),
                 List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status, null)),
-                List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions))));
+                List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions), null)));
         return ClusterStatus.joinDescriptions(
                 cluster,
                 broker == null ? Map.of() : Map.of(1, broker),

@@ -44,6 +44,7 @@ public record NodeConfig(
         Scrub scrub,
         int shardCount,
         Duration producerIdExpiration,
+        Duration deletionDelay,
         Duration offsetsRetention,
         Duration maxTransactionTimeout,
         boolean autoCreateTopics) {
@@ -158,6 +159,7 @@ public record NodeConfig(
                         Settings.SCRUB_INTERVAL.findValue(values).orElse(Duration.ofDays(7))),
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)),
+                Settings.DELETION_DELAY.findValue(values).orElse(Duration.ofHours(24)),
                 Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)),
                 Settings.MAX_TRANSACTION_TIMEOUT.findValue(values).orElse(Duration.ofHours(1)),
                 Settings.AUTO_CREATE_TOPICS.findValue(values).orElse(false));
@@ -216,6 +218,7 @@ public record NodeConfig(
                 scrub,
                 newShardCount,
                 producerIdExpiration,
+                deletionDelay,
                 offsetsRetention,
                 maxTransactionTimeout,
                 autoCreateTopics);

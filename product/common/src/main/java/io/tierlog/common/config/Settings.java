@@ -52,6 +52,9 @@ final class Settings {
     static final Setting<Duration> OFFSETS_RETENTION = new Setting<>(
             "offsets.retention.ms", value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE)));
 
+    static final Setting<Duration> DELETION_DELAY = new Setting<>(
+            "deletion.delay.ms",
+            value -> Duration.ofMillis(value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
     static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
             "scrub.bytes.per.second", value -> value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE));
     static final Setting<Duration> SCRUB_INTERVAL = new Setting<>(
@@ -101,6 +104,7 @@ final class Settings {
             SCRUB_INTERVAL,
             SHARD_COUNT,
             PRODUCER_ID_EXPIRATION,
+            DELETION_DELAY,
             MAX_TRANSACTION_TIMEOUT,
             OFFSETS_RETENTION);
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ public final class AccessPolicy {
     private final Set<String> superUsers;
     private final WriterIndex writers = new WriterIndex();
     private final Map<ScramMechanism, ScramCredential> nodeCredentials = new EnumMap<>(ScramMechanism.class);
+
+    private volatile Consumer<AuditAction> denialListener = _ -> {};
 
     public AccessPolicy(ClusterSecret secret, List<String> superUsers) {
         this.secret = secret;
@@ -108,6 +111,17 @@ public final class AccessPolicy {
                 && createPermissions(access, userName, host).allowsCluster(AclOperation.DESCRIBE);
     }
 
+    /** Sets the receiver of denied attempts, before the first client connects. */
+    public void setDenialListener(Consumer<AuditAction> listener) {
+        denialListener = listener;
+    }
+
+    /** The event omits the user name, where people also type their password. */
+    public void recordFailedLogin(String host, String reason) {
+        denialListener.accept(
+                AuditAction.createDenial(new Requester("(unauthenticated)", host), "Login", "cluster", reason));
+    }
+
     public boolean isSuperUser(String principal) {
         return superUsers.contains(principal);
     }
@@ -115,8 +129,8 @@ public final class AccessPolicy {
     public Permissions createPermissions(AccessControl access, String userName, String host) {
         String principal = PRINCIPAL_PREFIX + userName;
         return isSuperUser(principal)
-                ? Permissions.UNRESTRICTED
-                : new Permissions(access.acls(), writers, principal, host);
+                ? Permissions.createUnrestricted(principal, host)
+                : new Permissions(access.acls(), writers, principal, host, denialListener);
     }
 
     private @Nullable ScramCredential findCredential(AccessControl access, String userName, ScramMechanism mechanism) {

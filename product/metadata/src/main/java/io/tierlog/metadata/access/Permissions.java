@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * that allows it and none that denies it. Operations are bit sets, indexed by {@link AclOperation#code}. Thread-safe.
  */
 public final class Permissions {
-    /** For super users, and for every client of a cluster without authentication. */
-    public static final Permissions UNRESTRICTED = new Permissions(null, new WriterIndex(), "", "");
 
     private static final String WILDCARD = "*";
     private static final String WILDCARD_PRINCIPAL = "User:*";
@@ -36,13 +35,29 @@ public final class Permissions {
     private final WriterIndex writers;
     private final String principal;
     private final String host;
+    private final Consumer<AuditAction> denialListener;
     private final Map<String, Integer> operationsByTopic = new ConcurrentHashMap<>();
 
-    Permissions(@Nullable NavigableSet<AclEntry> acls, WriterIndex writers, String principal, String host) {
+    Permissions(
+            @Nullable NavigableSet<AclEntry> acls,
+            WriterIndex writers,
+            String principal,
+            String host,
+            Consumer<AuditAction> denialListener) {
+        this.denialListener = denialListener;
         this.acls = acls;
         this.writers = writers;
         this.principal = principal;
         this.host = host;
+    }
+
+    /** For super users, and for every client of a cluster without authentication. */
+    public static Permissions createUnrestricted(String principal, String host) {
+        return new Permissions(null, new WriterIndex(), principal, host, _ -> {});
+    }
+
+    public Requester getRequester() {
+        return new Requester(principal, host);
     }
 
     public static int encodeOperations(AclOperation... operations) {
@@ -109,28 +124,46 @@ public final class Permissions {
                 AclOperation.WRITE);
     }
 
+    /** Like {@link #allowsTopic}, for a topic that the client has requested: a refusal is recorded in the audit log. */
+    public boolean authorizeTopic(String topicName, AclOperation operation) {
+        boolean isAllowed = allowsTopic(topicName, operation);
+        if (!isAllowed) {
+            recordDenial(operation, ResourceType.TOPIC, topicName);
+        }
+        return isAllowed;
+    }
+
     public void requireTopic(String topicName, AclOperation operation) {
         if (!allowsTopic(topicName, operation)) {
+            recordDenial(operation, ResourceType.TOPIC, topicName);
             throw createRefusal(Errors.TOPIC_AUTHORIZATION_FAILED, operation, "the topic");
         }
     }
 
     public void requireGroup(String groupId, AclOperation operation) {
         if (!allowsGroup(groupId, operation)) {
+            recordDenial(operation, ResourceType.GROUP, groupId);
             throw createRefusal(Errors.GROUP_AUTHORIZATION_FAILED, operation, "the group");
         }
     }
 
     public void requireTransactionalId(String transactionalId, AclOperation operation) {
         if (!allowsTransactionalId(transactionalId, operation)) {
+            recordDenial(operation, ResourceType.TRANSACTIONAL_ID, transactionalId);
             throw createRefusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, operation, "the transactional id");
         }
     }
 
     public void requireCluster(AclOperation operation) {
         if (!allowsCluster(operation)) {
+            recordDenial(operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
             throw createRefusal(Errors.CLUSTER_AUTHORIZATION_FAILED, operation, "the cluster");
         }
+    }
+
+    private void recordDenial(AclOperation operation, ResourceType type, String name) {
+        denialListener.accept(AuditAction.createDenial(
+                getRequester(), operation.name(), AuditAction.formatResource(type, name), "no permission"));
     }
 
     /** The message omits the resource's name, which must not be disclosed to a client that sent an id. */

@@ -37,7 +37,7 @@ class PermissionsTest {
             NavigableSet<AclEntry> acls = Stream.generate(this::createBinding)
                     .limit(random.nextInt(60))
                     .collect(Collectors.toCollection(TreeSet::new));
-            Permissions permissions = new Permissions(acls, writers, PRINCIPAL, HOST);
+            Permissions permissions = new Permissions(acls, writers, PRINCIPAL, HOST, _ -> {});
             String name = createName(5);
             for (AclOperation operation : OPERATIONS) {
                 boolean expected = isAllowed(acls, ResourceType.TOPIC, name, operation);

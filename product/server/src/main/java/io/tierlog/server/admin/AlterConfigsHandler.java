@@ -161,7 +161,8 @@ public final class AlterConfigsHandler {
             }
         }
         return metadata.callController(new ControllerRequest.AlterTopicSettings(
-                topic.topicId(), changedSettings, removedSettings, replaceAll, validateOnly));
+                        topic.topicId(), changedSettings, removedSettings, replaceAll, validateOnly)
+                .withRequester(permissions.getRequester()));
     }
 
     /** Deletions are allowed, because Kafka's reassignment tool deletes the throttle settings of each moved topic. */

@@ -4,6 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
@@ -34,11 +35,14 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
             RequestContext context, AlterPartitionReassignmentsRequest request) {
         RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
         return metadata.confirmImage(deadline)
-                .thenCompose(image -> reassignPartitions(image, request.data(), deadline));
+                .thenCompose(image -> reassignPartitions(context.getRequester(), image, request.data(), deadline));
     }
 
     private CompletableFuture<AlterPartitionReassignmentsResponseData> reassignPartitions(
-            MetadataImage image, AlterPartitionReassignmentsRequestData request, RequestDeadline deadline) {
+            Requester requester,
+            MetadataImage image,
+            AlterPartitionReassignmentsRequestData request,
+            RequestDeadline deadline) {
         AlterPartitionReassignmentsResponseData response = new AlterPartitionReassignmentsResponseData()
                 .setAllowReplicationFactorChange(request.allowReplicationFactorChange())
                 .setErrorMessage(null);
@@ -53,6 +57,7 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
                 topicResult.partitions().add(result);
                 collector.addOperation(
                         () -> reassignPartition(
+                                requester,
                                 ImageQueries.requireVisibleOrDeletedTopic(image, topic.name()),
                                 partition,
                                 request.allowReplicationFactorChange()),
@@ -63,7 +68,7 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
     }
 
     private CompletableFuture<ControllerRequest.Done> reassignPartition(
-            Topic topic, ReassignablePartition partition, boolean allowFactorChange) {
+            Requester requester, Topic topic, ReassignablePartition partition, boolean allowFactorChange) {
         PartitionId partitionId = ImageQueries.requirePartition(topic, partition.partitionIndex());
         int replicationFactor =
                 topic.partitions().get(partitionId.index()).state().getReplicationFactor();
@@ -75,6 +80,7 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
                     "The reassignment would change replicationFactor=%d to %d"
                             .formatted(replicationFactor, partition.replicas().size()));
         }
-        return metadata.callController(new ControllerRequest.ReassignPartition(partitionId, partition.replicas()));
+        return metadata.callController(
+                new ControllerRequest.ReassignPartition(partitionId, partition.replicas()).withRequester(requester));
     }
 }

@@ -60,10 +60,12 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
                                         .map(CreatePartitionsAssignment::brokerIds)
                                         .toList();
                         return metadata.callController(new ControllerRequest.CreatePartitions(
-                                ImageQueries.requireTopic(image, topic.name()).topicId(),
-                                topic.count(),
-                                assignments,
-                                request.validateOnly()));
+                                        ImageQueries.requireTopic(image, topic.name())
+                                                .topicId(),
+                                        topic.count(),
+                                        assignments,
+                                        request.validateOnly())
+                                .withRequester(permissions.getRequester()));
                     },
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }

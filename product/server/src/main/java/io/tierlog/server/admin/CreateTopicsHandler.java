@@ -4,6 +4,7 @@ import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
 import io.tierlog.server.api.ApiHandler;
@@ -63,7 +64,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
                             context.getPermissions().requireTopic(topic.name(), AclOperation.CREATE);
                         }
                         duplicates.requireUnique(topic.name());
-                        return createTopic(topic, data.validateOnly(), deadline);
+                        return createTopic(context.getRequester(), topic, data.validateOnly(), deadline);
                     },
                     created -> describeTopic(result, created, data.validateOnly(), sharedConfigs),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
@@ -74,7 +75,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
     }
 
     private CompletableFuture<CreatedTopic> createTopic(
-            CreatableTopic topic, boolean validateOnly, RequestDeadline deadline) {
+            Requester requester, CreatableTopic topic, boolean validateOnly, RequestDeadline deadline) {
         ImageQueries.requireUserTopic(topic.name(), "create");
         SortedMap<String, String> settings = new TreeMap<>();
         topic.configs()
@@ -87,7 +88,8 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
                 orderAssignments(topic),
                 settings,
                 validateOnly);
-        return metadata.confirmImage(deadline).thenCompose(_ -> metadata.callController(creation));
+        return metadata.confirmImage(deadline)
+                .thenCompose(_ -> metadata.callController(creation.withRequester(requester)));
     }
 
     private static List<List<Integer>> orderAssignments(CreatableTopic topic) {

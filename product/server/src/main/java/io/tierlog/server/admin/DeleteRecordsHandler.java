@@ -7,6 +7,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.Permissions;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
@@ -58,7 +59,8 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
                 collector.addOperation(
                         () -> {
                             permissions.requireTopic(topic.name(), AclOperation.DELETE);
-                            return deletePartitionRecords(image, topic.name(), partition, request.timeoutMs());
+                            return deletePartitionRecords(
+                                    permissions.getRequester(), image, topic.name(), partition, request.timeoutMs());
                         },
                         result::setLowWatermark,
                         (code, _) -> result.setErrorCode(code).setLowWatermark(-1));
@@ -75,13 +77,18 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
     }
 
     private CompletableFuture<Long> deletePartitionRecords(
-            MetadataImage image, String topicName, DeleteRecordsPartition partition, int timeoutMs) {
+            Requester requester,
+            MetadataImage image,
+            String topicName,
+            DeleteRecordsPartition partition,
+            int timeoutMs) {
         ImageQueries.requireUserTopic(topicName, "delete records of");
         PartitionId partitionId = ImageQueries.requirePartition(image, topicName, partition.partitionIndex());
         if (partition.offset() < DeleteRecordsRequest.HIGH_WATERMARK) {
             throw new RequestException(
                     Errors.OFFSET_OUT_OF_RANGE, "offset=%d is negative".formatted(partition.offset()));
         }
-        return logService.deleteRecords(partitionId, LogPosition.NO_EPOCH, partition.offset(), Math.max(0, timeoutMs));
+        return logService.deleteRecords(
+                partitionId, LogPosition.NO_EPOCH, partition.offset(), Math.max(0, timeoutMs), requester);
     }
 }

@@ -4,6 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
@@ -34,11 +35,12 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
     public CompletableFuture<ElectLeadersResponseData> handleRequest(
             RequestContext context, ElectLeadersRequest request) {
         RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
-        return metadata.confirmImage(deadline).thenCompose(image -> electLeaders(image, request.data(), deadline));
+        return metadata.confirmImage(deadline)
+                .thenCompose(image -> electLeaders(context.getRequester(), image, request.data(), deadline));
     }
 
     private CompletableFuture<ElectLeadersResponseData> electLeaders(
-            MetadataImage image, ElectLeadersRequestData request, RequestDeadline deadline) {
+            Requester requester, MetadataImage image, ElectLeadersRequestData request, RequestDeadline deadline) {
         ElectLeadersResponseData response = new ElectLeadersResponseData();
         ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (ElectLeadersRequestData.TopicPartitions topic :
@@ -51,6 +53,7 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
                 topicResult.partitionResult().add(result);
                 collector.addOperation(
                         () -> electLeader(
+                                requester,
                                 ImageQueries.requirePartition(
                                         ImageQueries.requireVisibleOrDeletedTopic(image, topic.topic()), index),
                                 request.electionType()),
@@ -60,13 +63,15 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
         return collector.completeWith(response, deadline);
     }
 
-    private CompletableFuture<ControllerRequest.Done> electLeader(PartitionId partitionId, byte electionType) {
+    private CompletableFuture<ControllerRequest.Done> electLeader(
+            Requester requester, PartitionId partitionId, byte electionType) {
         if (electionType != ElectionType.PREFERRED.value) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
                     "Tierlog offers only preferred elections, since an unclean one loses acknowledged records; see 'tierlog partition recover'");
         }
-        return metadata.callController(new ControllerRequest.ElectPreferredLeader(partitionId));
+        return metadata.callController(
+                new ControllerRequest.ElectPreferredLeader(partitionId).withRequester(requester));
     }
 
     /** Returns the partitions that their preferred replica does not lead. */

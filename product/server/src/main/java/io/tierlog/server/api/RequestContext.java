@@ -4,6 +4,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.access.Permissions;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.server.network.ClientConnection;
 import java.util.Objects;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -23,6 +24,10 @@ public record RequestContext(
     /** Returns the address of {@code broker} for the listener on which the request arrived. */
     public Endpoint selectAddress(BrokerRegistration broker) {
         return broker.selectClientAddress(connection.isExternal());
+    }
+
+    public Requester getRequester() {
+        return getPermissions().getRequester();
     }
 
     public short getVersion() {

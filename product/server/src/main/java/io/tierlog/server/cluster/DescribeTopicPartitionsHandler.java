@@ -82,7 +82,7 @@ public final class DescribeTopicPartitionsHandler implements ApiHandler<Describe
             }
             DescribeTopicPartitionsResponseTopic result = new DescribeTopicPartitionsResponseTopic().setName(name);
             results.add(result);
-            if (!permissions.allowsTopic(name, AclOperation.DESCRIBE)) {
+            if (!permissions.authorizeTopic(name, AclOperation.DESCRIBE)) {
                 result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 continue;
             }

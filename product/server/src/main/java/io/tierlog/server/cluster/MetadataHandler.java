@@ -104,7 +104,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
                 Topic topic = findTopic(image, requestTopic);
                 // The answer to a name that the client may not describe does not show whether the topic exists.
                 boolean denied = (topic != null || !isNamedById(requestTopic))
-                        && !permissions.allowsTopic(
+                        && !permissions.authorizeTopic(
                                 topic == null ? requestTopic.name() : topic.name(), AclOperation.DESCRIBE);
                 if (denied) {
                     results.add(

@@ -176,7 +176,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         Topic topic = findTopic(image, requestTopic, usesTopicIds);
         boolean denied = (topic != null || !usesTopicIds)
                 && !context.getPermissions()
-                        .allowsTopic(topic == null ? requestTopic.topic() : topic.name(), AclOperation.READ);
+                        .authorizeTopic(topic == null ? requestTopic.topic() : topic.name(), AclOperation.READ);
         for (FetchPartition partition : requestTopic.partitions()) {
             if (denied) {
                 builder.addRefusedPartition(requestTopic, partition.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);

@@ -147,7 +147,7 @@ public final class OffsetHandlers {
         List<OffsetDeleteRequestData.OffsetDeleteRequestTopic> allowedTopics = new ArrayList<>();
         List<OffsetDeleteResponseData.OffsetDeleteResponseTopic> refusedTopics = new ArrayList<>();
         for (var topic : request.data().topics()) {
-            if (context.getPermissions().allowsTopic(topic.name(), AclOperation.READ)) {
+            if (context.getPermissions().authorizeTopic(topic.name(), AclOperation.READ)) {
                 allowedTopics.add(topic);
             } else {
                 var result = new OffsetDeleteResponseData.OffsetDeleteResponseTopic().setName(topic.name());
@@ -210,7 +210,7 @@ public final class OffsetHandlers {
         if (topic == null && !topicId.equals(Uuid.ZERO_UUID)) {
             return Errors.UNKNOWN_TOPIC_ID;
         }
-        return context.getPermissions().allowsTopic(topic == null ? name : topic.name(), operation)
+        return context.getPermissions().authorizeTopic(topic == null ? name : topic.name(), operation)
                 ? Errors.NONE
                 : Errors.TOPIC_AUTHORIZATION_FAILED;
     }

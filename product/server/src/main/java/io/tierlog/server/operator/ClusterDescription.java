@@ -38,7 +38,12 @@ public record ClusterDescription(
             @Nullable DemotionCause demotionCause) {}
 
     /** One topic with its partitions in index order. */
-    public record TopicEntry(String name, UUID topicId, boolean internal, List<PartitionEntry> partitions) {}
+    public record TopicEntry(
+            String name,
+            UUID topicId,
+            boolean internal,
+            List<PartitionEntry> partitions,
+            @Nullable PendingDeletionSummary pendingDeletion) {}
 
     /**
      * One partition.

@@ -40,11 +40,11 @@ final class ClusterDescriptions {
                         .toList(),
                 image.topics().values().stream()
                         .sorted(Comparator.comparing(Topic::name))
-                        .map(ClusterDescriptions::describeTopic)
+                        .map(topic -> describeTopic(topic, image.clusterTimeMs()))
                         .toList());
     }
 
-    private static ClusterDescription.TopicEntry describeTopic(Topic topic) {
+    private static ClusterDescription.TopicEntry describeTopic(Topic topic, long clusterTimeMs) {
         return new ClusterDescription.TopicEntry(
                 topic.name(),
                 topic.topicId(),
@@ -52,7 +52,8 @@ final class ClusterDescriptions {
                 IntStream.range(0, topic.partitions().size())
                         .mapToObj(index ->
                                 describePartition(index, topic.partitions().get(index)))
-                        .toList());
+                        .toList(),
+                PendingDeletionSummary.summarizeTopic(topic, clusterTimeMs));
     }
 
     private static ClusterDescription.PartitionEntry describePartition(int index, Partition partition) {

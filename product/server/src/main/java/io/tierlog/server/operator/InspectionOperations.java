@@ -6,6 +6,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.tiering.OffsetLocation;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Answers the requests of {@code locate} and of the retention dry run, which change nothing. Owned by a shard. */
@@ -39,7 +41,13 @@ final class InspectionOperations {
                 .exceptionallyCompose(InspectionOperations::convertReadFailure);
     }
 
-    CompletableFuture<RetentionPreviews> previewRetention(OperatorRequest.PreviewRetention request) {
+    CompletableFuture<RetentionPreviews> previewRetention(
+            Permissions permissions, OperatorRequest.PreviewRetention request) {
+        String topicName = Objects.requireNonNullElse(request.topic(), "");
+        if (!permissions.allowsTopic(topicName, AclOperation.ALTER_CONFIGS)
+                && !permissions.allowsTopic(topicName, AclOperation.ALTER)) {
+            permissions.requireCluster(AclOperation.DESCRIBE);
+        }
         requireFields(
                 request.topic() != null
                         && request.settings() != null
@@ -64,6 +72,7 @@ final class InspectionOperations {
                 .toList();
         return CompletableFuture.allOf(previews.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new RetentionPreviews(
+                        topic.partitions().size(),
                         previews.stream().map(CompletableFuture::resultNow).toList()));
     }
 

@@ -7,6 +7,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.FutureExchange;
 import io.tierlog.server.api.ImageQueries;
@@ -81,7 +82,22 @@ public final class OperatorHandler {
         if (requiresAuthentication) {
             AccessRules.authorizeOperatorRequest(permissions, request.getClass());
         }
+        Requester requester = permissions.getRequester();
         return switch (request) {
+            case OperatorRequest.ConfirmMetadata _ -> metadata.confirmImage().thenApply(_ -> true);
+            case OperatorRequest.UndeleteTopic _,
+                    OperatorRequest.PurgeTopic _,
+                    OperatorRequest.CompletePurge _,
+                    OperatorRequest.CreateHold _,
+                    OperatorRequest.DeleteHold _ ->
+                new DeletionOperations(metadata, logService, requester).handleRequest(request);
+            case OperatorRequest.ListHolds _ ->
+                metadata.refreshImage().thenCompose(image -> worker.submit(() -> HoldList.fromImage(image)));
+            case OperatorRequest.ReadRecentAuditEvents _ ->
+                metadata.confirmImage()
+                        .thenApply(image -> new AuditEvents(image.auditLog().events()));
+            case OperatorRequest.ListAuditObjects list -> verification.listAuditObjects(list);
+            case OperatorRequest.ReadAuditObject read -> verification.readAuditObject(read);
             case OperatorRequest.DescribeCluster _ -> descriptions.describeCluster();
             case OperatorRequest.DescribeBroker _ -> descriptions.describeBroker();
             case OperatorRequest.Flush flush ->
@@ -94,18 +110,20 @@ public final class OperatorHandler {
             case OperatorRequest.LocateOffset locate ->
                 new InspectionOperations(metadata, logService).locateOffset(locate);
             case OperatorRequest.PreviewRetention preview ->
-                new InspectionOperations(metadata, logService).previewRetention(preview);
+                new InspectionOperations(metadata, logService).previewRetention(permissions, preview);
             case OperatorRequest.EnableDeletion _ ->
-                metadata.callConfirmedController(new ControllerRequest.EnableDeletion())
+                metadata.callConfirmedController(new ControllerRequest.EnableDeletion().withRequester(requester))
                         .thenApply(_ -> true);
             case OperatorRequest.DescribePlacement _ ->
                 metadata.confirmImage()
                         .thenCompose(image -> worker.submit(() -> PlacementDescription.describeImage(image)));
             case OperatorRequest.SetBrokerDrained(int brokerId, boolean drained) ->
-                metadata.callConfirmedController(new ControllerRequest.SetBrokerDrained(brokerId, drained))
+                metadata.callConfirmedController(
+                                new ControllerRequest.SetBrokerDrained(brokerId, drained).withRequester(requester))
                         .thenApply(_ -> true);
             case OperatorRequest.UnregisterBroker(int brokerId) ->
-                metadata.callConfirmedController(new ControllerRequest.UnregisterBroker(brokerId))
+                metadata.callConfirmedController(
+                                new ControllerRequest.UnregisterBroker(brokerId).withRequester(requester))
                         .thenApply(_ -> true);
             case OperatorRequest.DescribeCopies(String topic, int partitionIndex) ->
                 callForPartition(topic, partitionIndex, ControllerRequest.DescribeCopies::new);
@@ -114,9 +132,10 @@ public final class OperatorHandler {
                         recover.topic(),
                         recover.partitionIndex(),
                         partitionId -> new ControllerRequest.RecoverPartition(
-                                partitionId,
-                                Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of()),
-                                Boolean.TRUE.equals(recover.provenOnly())));
+                                        partitionId,
+                                        Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of()),
+                                        Boolean.TRUE.equals(recover.provenOnly()))
+                                .withRequester(requester));
             case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };

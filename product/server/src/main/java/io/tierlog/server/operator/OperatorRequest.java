@@ -2,8 +2,10 @@ package io.tierlog.server.operator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.tiering.OffsetLocation;
+import io.tierlog.tiering.verify.AuditObjectReader;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.SnapshotReport;
@@ -65,6 +67,34 @@ public sealed interface OperatorRequest<R> {
 
     /** Removes the registration of a stopped broker without replicas. Any broker answers it with true. */
     record UnregisterBroker(int brokerId) implements OperatorRequest<Boolean> {}
+
+    /** Any broker answers it with true, once it has applied all metadata that was committed before the request. */
+    record ConfirmMetadata() implements OperatorRequest<Boolean> {}
+
+    /** Undoes the pending deletion of a topic, and returns it. With {@code newName}, only a deleted topic is considered. */
+    record UndeleteTopic(String topic, @Nullable String newName) implements OperatorRequest<PendingDeletionSummary> {}
+
+    /** Ends the pending deletions of every topic that has or had the name {@code topic}. */
+    record PurgeTopic(String topic) implements OperatorRequest<PurgeScope> {}
+
+    /** Erases removed records from the answering broker's files. It fails with a retriable error while the bucket has some of {@code scope}. */
+    record CompletePurge(PurgeScope scope) implements OperatorRequest<Boolean> {}
+
+    record CreateHold(String topic, Hold hold) implements OperatorRequest<Boolean> {}
+
+    record DeleteHold(String name) implements OperatorRequest<Boolean> {}
+
+    record ListHolds() implements OperatorRequest<HoldList> {}
+
+    /** Returns the events of the audit log that are not yet in an object. Any broker answers it. */
+    record ReadRecentAuditEvents() implements OperatorRequest<AuditEvents> {}
+
+    /** Lists the next objects of the audit log that may have events in {@code [fromMs, toMs)}. */
+    record ListAuditObjects(
+            long fromMs, long toMs, @Nullable String continuationToken)
+            implements OperatorRequest<AuditObjectReader.NamePage> {}
+
+    record ReadAuditObject(String name) implements OperatorRequest<AuditEvents> {}
 
     /** Allows object deletion, which is off after a restore. Any broker answers it with true. */
     record EnableDeletion() implements OperatorRequest<Boolean> {}

@@ -4,4 +4,4 @@ import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
 
 /** What a retention change would delete from the partitions that one broker leads. */
-public record RetentionPreviews(List<RetentionPreview> partitions) {}
+public record RetentionPreviews(int topicPartitionCount, List<RetentionPreview> partitions) {}

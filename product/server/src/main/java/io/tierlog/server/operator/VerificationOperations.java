@@ -6,6 +6,7 @@ import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.tiering.verify.AuditObjectReader;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.HistoryVerifier;
@@ -13,7 +14,7 @@ import io.tierlog.tiering.verify.SnapshotReport;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Answers the requests of {@code tierlog verify}, so that the command needs no access to the store. Owned by a shard. */
+/** Answers the requests of {@code verify} and {@code audit}, so that the commands need no access to the store. Owned by a shard. */
 public final class VerificationOperations {
     private final ShardMetadata metadata;
     private final HistoryVerifier verifier;
@@ -39,6 +40,27 @@ public final class VerificationOperations {
     CompletableFuture<SnapshotReport> verifySnapshots() {
         return translateListingFailure(
                 verifier.verifySnapshots(metadata.getImage().clusterId()));
+    }
+
+    CompletableFuture<AuditObjectReader.NamePage> listAuditObjects(OperatorRequest.ListAuditObjects request) {
+        return translateListingFailure(
+                createAuditReader().listObjects(request.fromMs(), request.toMs(), request.continuationToken()));
+    }
+
+    CompletableFuture<AuditEvents> readAuditObject(OperatorRequest.ReadAuditObject request) {
+        return createAuditReader()
+                .readEvents(String.valueOf(request.name()))
+                .thenApply(AuditEvents::new)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(new RequestException(
+                        Errors.KAFKA_STORAGE_ERROR,
+                        "Cannot read the audit object %s: %s"
+                                .formatted(
+                                        request.name(),
+                                        Futures.unwrapCause(error).getMessage()))));
+    }
+
+    private AuditObjectReader createAuditReader() {
+        return new AuditObjectReader(verifier, metadata.getImage().clusterId());
     }
 
     private static <T> CompletableFuture<T> translateListingFailure(CompletableFuture<T> step) {

@@ -2,6 +2,7 @@ package io.tierlog.server.security;
 
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.access.Permissions;
+import java.util.Set;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -80,13 +81,24 @@ public final class AccessRules {
 
     /** Throws {@link RequestException} unless an authenticated client may send the operator request of class {@code type}. */
     public static void authorizeOperatorRequest(Permissions permissions, Class<?> type) {
+        if (type.getSimpleName().equals("PreviewRetention")) {
+            // The handler checks the topic.
+            return;
+        }
+        if (Set.of("ReadRecentAuditEvents", "ListAuditObjects", "ReadAuditObject")
+                .contains(type.getSimpleName())) {
+            // The audit log shows ACLs and users, and also settings and quotas.
+            permissions.requireCluster(AclOperation.DESCRIBE);
+            permissions.requireCluster(AclOperation.DESCRIBE_CONFIGS);
+            return;
+        }
         permissions.requireCluster(
                 switch (type.getSimpleName()) {
                     case "DescribeCluster",
                             "DescribeCopies",
                             "DescribeBroker",
                             "LocateOffset",
-                            "PreviewRetention",
+                            "ListHolds",
                             "DescribePlacement" -> AclOperation.DESCRIBE;
                     // That includes verification, which changes nothing but downloads whole histories.
                     default -> AclOperation.ALTER;

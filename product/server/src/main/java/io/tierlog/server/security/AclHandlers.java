@@ -5,6 +5,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
@@ -68,7 +69,8 @@ public final class AclHandlers {
             response.results().add(result);
             collector.addOperation(
                     () -> metadata.callConfirmedController(
-                            new ControllerRequest.AlterAcls(List.of(convertToEntry(creation)), List.of())),
+                            new ControllerRequest.AlterAcls(List.of(convertToEntry(creation)), List.of())
+                                    .withRequester(context.getRequester())),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }
         return collector.completeWith(response);
@@ -96,7 +98,7 @@ public final class AclHandlers {
                                     -selectCandidates(image, filter).size());
                             List<AclEntry> acls = findBindings(image, filter);
                             matchCount.addAndGet(acls.size());
-                            return removeBindings(acls);
+                            return removeBindings(context.getRequester(), acls);
                         },
                         acls -> acls.forEach(acl -> result.matchingAcls()
                                 .add(DeleteAclsResponse.matchingAcl(convertToBinding(acl), ApiError.NONE))),
@@ -106,13 +108,13 @@ public final class AclHandlers {
         });
     }
 
-    private CompletableFuture<List<AclEntry>> removeBindings(List<AclEntry> acls) {
+    private CompletableFuture<List<AclEntry>> removeBindings(Requester requester, List<AclEntry> acls) {
         CompletableFuture<?> removal = CompletableFuture.completedFuture(true);
         for (int start = 0; start < acls.size(); start += MetadataLimits.MAX_ACLS_PER_REQUEST) {
             List<AclEntry> part =
                     acls.subList(start, Math.min(acls.size(), start + MetadataLimits.MAX_ACLS_PER_REQUEST));
-            removal = removal.thenCompose(
-                    _ -> metadata.callController(new ControllerRequest.AlterAcls(List.of(), List.copyOf(part))));
+            removal = removal.thenCompose(_ -> metadata.callController(
+                    new ControllerRequest.AlterAcls(List.of(), List.copyOf(part)).withRequester(requester)));
         }
         return removal.thenApply(_ -> acls);
     }

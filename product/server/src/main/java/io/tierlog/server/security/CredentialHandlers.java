@@ -5,6 +5,7 @@ import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -73,14 +74,16 @@ public final class CredentialHandlers {
                     .setErrorMessage(null);
             response.results().add(result);
             collector.addOperation(
-                    () -> applyChanges(changes.stream().map(Supplier::get).toList()),
+                    () -> applyChanges(
+                            context.getRequester(),
+                            changes.stream().map(Supplier::get).toList()),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         });
         return collector.completeWith(response);
     }
 
     private CompletableFuture<ControllerRequest.Done> applyChanges(
-            List<ControllerRequest.AlterScramCredential> changes) {
+            Requester requester, List<ControllerRequest.AlterScramCredential> changes) {
         if (changes.stream()
                         .map(ControllerRequest.AlterScramCredential::identity)
                         .distinct()
@@ -91,7 +94,7 @@ public final class CredentialHandlers {
         CompletableFuture<ControllerRequest.Done> result =
                 CompletableFuture.completedFuture(new ControllerRequest.Done());
         for (var change : changes) {
-            result = result.thenCompose(_ -> metadata.callConfirmedController(change));
+            result = result.thenCompose(_ -> metadata.callConfirmedController(change.withRequester(requester)));
         }
         return result;
     }

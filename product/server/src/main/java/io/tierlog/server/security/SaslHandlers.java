@@ -167,6 +167,7 @@ public final class SaslHandlers {
     /** The log omits the user name, where people also type their password. */
     private void failLogin(ClientConnection connection, String reason) {
         failedLogins.increment();
+        connection.getSession().recordFailedLogin(reason);
         metadata.getEventLoop().schedule(CLOSE_DELAY, connection::close);
         if (clock.getMonotonicNanos() - nextLogNanos >= 0) {
             nextLogNanos = clock.getMonotonicNanos() + LOG_INTERVAL_NANOS;

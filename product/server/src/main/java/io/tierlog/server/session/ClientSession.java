@@ -84,6 +84,12 @@ public final class ClientSession {
         return policy != null && policy.listCredentials(loginAccess, name).equals(policy.listCredentials(access, name));
     }
 
+    public void recordFailedLogin(String reason) {
+        if (policy != null) {
+            policy.recordFailedLogin(host, reason);
+        }
+    }
+
     public void completeLogin(String name) {
         userName = name;
         userId = findUserId(loginAccess, name);
@@ -94,7 +100,10 @@ public final class ClientSession {
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     public Permissions getPermissions(AccessControl access) {
         if (policy == null) {
-            return Permissions.UNRESTRICTED;
+            if (permissions == null) {
+                permissions = Permissions.createUnrestricted(AccessPolicy.PRINCIPAL_PREFIX + ANONYMOUS_USER_NAME, host);
+            }
+            return permissions;
         }
         if (permissions == null || access != permissionSource) {
             String name = requireUserName();

@@ -18,6 +18,7 @@ import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.server.operator.PendingDeletionSummary;
 import io.tierlog.tiering.TieringStatus;
 import java.io.IOException;
 import java.util.HashMap;
@@ -80,7 +81,11 @@ public record ClusterStatus(
             long repairedObjectCount) {}
 
     /** One topic. */
-    public record Topic(String name, boolean internal, List<Partition> partitions) {}
+    public record Topic(
+            String name,
+            boolean internal,
+            List<Partition> partitions,
+            @Nullable PendingDeletionSummary pendingDeletion) {}
 
     /** One partition; {@code leaderReplica} is null if there is no leader or it did not answer. */
     public record Partition(
@@ -178,7 +183,8 @@ public record ClusterStatus(
                                 partition,
                                 replicas.get(new ReplicaKey(
                                         partition.leaderId(), new PartitionId(topic.topicId(), partition.index())))))
-                        .toList());
+                        .toList(),
+                topic.pendingDeletion());
     }
 
     private static Usage summarizeUsage(BrokerDescription broker) {

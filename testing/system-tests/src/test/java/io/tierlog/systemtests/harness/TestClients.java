@@ -2,7 +2,7 @@ package io.tierlog.systemtests.harness;
 
 import io.tierlog.cli.client.PartitionOffsets;
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.cli.operator.ClusterFlusher;
+import io.tierlog.cli.support.ClusterFlusher;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;

@@ -1,8 +1,5 @@
-package io.tierlog.cli.operator;
+package io.tierlog.cli.support;
 
-import io.tierlog.cli.support.CommandException;
-import io.tierlog.cli.support.FailureMessages;
-import io.tierlog.cli.support.Polling;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.runtime.system.ParallelCalls;
