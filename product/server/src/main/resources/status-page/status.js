@@ -1,25 +1,32 @@
 // Polls status.json and renders it. Text reaches the page only as text nodes, never as markup.
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 20000;
+const STALE_TIMEOUT_MS = 4000;
 const RATE_SAMPLE_COUNT = 10;
 const PAGE_SIZE = 50;
+const MAX_TOPIC_ROW_COUNT = 20;
+const MAX_NAME_LENGTH = 36;
 const UNKNOWN = '–';
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB', 'EiB'];
+/** In the order of increasing severity. */
 const HEALTH_BADGES = {
   HEALTHY: ['healthy', 'good'],
   UNDER_REPLICATED: ['under-replicated', 'warning'],
   UNDER_MIN_ISR: ['writes refused', 'critical'],
   READ_ONLY: ['read-only', 'critical'],
+  NO_ANSWER: ['leader does not answer', 'critical'],
   OFFLINE: ['offline', 'critical'],
 };
 
-/** The brokers' counters in the polls before the current one, oldest first. */
+/** The brokers' counters and the high watermarks in the polls before the current one, oldest first. */
 const earlierSamples = [];
 let current = null;
 let pageIndex = 0;
 
 const getElement = (id) => document.getElementById(id);
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
+const getHealth = (partition) => (partition.leaderReplica || partition.health === 'OFFLINE' ? partition.health : 'NO_ANSWER');
+const getSeverity = (partition) => Object.keys(HEALTH_BADGES).indexOf(getHealth(partition));
 const formatCount = (count) => count.toLocaleString('en-US');
 const formatRate = (rate) => (rate === null ? UNKNOWN : `${formatBytes(rate)}/s`);
 const formatOffsets = (start, end) => (end > start ? `[${start}, ${end})` : 'none');
@@ -51,6 +58,29 @@ function createNameCell(text) {
   return Object.assign(createCell(text), {title: text});
 }
 
+/** Returns a cell in which only the topic's name may be cut off. */
+function createPartitionNameCell(topicName, index) {
+  const shownName = topicName.length > MAX_NAME_LENGTH ? `${topicName.slice(0, MAX_NAME_LENGTH - 1)}…` : topicName;
+  return Object.assign(createElement('td', 'partition-name', `${shownName}-${index}`), {title: `${topicName}-${index}`});
+}
+
+/** Replaces only the nodes that have changed, so that selected text stays selected while the page updates. */
+function mergeChildren(parent, children) {
+  children.forEach((child, index) => {
+    const previous = parent.childNodes[index];
+    if (!previous) {
+      parent.append(child);
+    } else if (previous.cloneNode().isEqualNode(child.cloneNode())) {
+      mergeChildren(previous, [...child.childNodes]);
+    } else {
+      previous.replaceWith(child);
+    }
+  });
+  [...parent.childNodes].slice(children.length).forEach((node) => node.remove());
+}
+
+const updateChildren = (id, children) => mergeChildren(getElement(id), children);
+
 /** Returns a bar of [className, size] parts, scaled to totalSize. */
 function createBar(parts, totalSize) {
   return createElement('span', 'bar', ...parts.filter(([, size]) => size > 0).map(([className, size]) => {
@@ -71,26 +101,38 @@ function computeRate(broker, counterName) {
   return byteCount < 0 ? null : 1000 * byteCount / (current.timeMs - sample.timeMs);
 }
 
+/** Returns the records per second of a partition, or null if its leader has not answered in both samples. */
+function computeRecordRate(name, partition) {
+  const [sample] = earlierSamples;
+  const recordCount = partition.leaderReplica?.highWatermark - sample?.highWatermarks.get(name);
+  return recordCount >= 0 ? Math.round(1000 * recordCount / (current.timeMs - sample.timeMs)) : null;
+}
+
+function listPartitions(topics) {
+  return topics.flatMap((topic) => topic.partitions.map((partition) => {
+    const name = `${topic.name}-${partition.index}`;
+    return {name, topicName: topic.name, partition, rate: computeRecordRate(name, partition)};
+  }));
+}
+
 function renderSummary() {
   const {cluster} = current;
   const partitions = cluster.topics.flatMap((topic) => topic.partitions);
   const formatTotalRate = (counterName) =>
     formatRate(earlierSamples.length === 0 ? null : sumValues(cluster.brokers, (broker) => computeRate(broker, counterName)));
-  getElement('health').textContent = cluster.healthy ? 'Healthy' : 'Needs attention';
-  getElement('health').className = `badge ${cluster.healthy ? 'good' : 'critical'}`;
   getElement('source').textContent = `Cluster ${cluster.clusterId} · generation ${cluster.generation} · `
     + `from broker ${current.brokerId} at ${new Date(current.timeMs).toLocaleTimeString()}`;
-  getElement('totals').replaceChildren(...[
+  updateChildren('totals', [
     ['Produced', formatTotalRate('producedBytes')],
     ['Sent to clients', formatTotalRate('sentBytes')],
     ['Uploaded', formatTotalRate('uploadedBytes')],
     ['Remote history', formatBytes(sumValues(partitions, (partition) => partition.remoteSizeBytes))],
     ['Not uploaded', formatBytes(sumValues(partitions, (partition) => partition.leaderReplica?.backlogBytes))],
-    ['Healthy partitions', `${formatCount(partitions.filter((partition) => partition.health === 'HEALTHY').length)} `
+    ['Healthy partitions', `${formatCount(partitions.filter((partition) => getHealth(partition) === 'HEALTHY').length)} `
       + `of ${formatCount(partitions.length)}`],
   ].map(([name, value]) => createElement('div', '', createElement('dt', '', name), createElement('dd', '', value))));
   getElement('problem-section').hidden = cluster.problems.length === 0;
-  getElement('problems').replaceChildren(...cluster.problems.map(createProblemItem));
+  updateChildren('problems', cluster.problems.map(createProblemItem));
 }
 
 function createProblemItem({description, action}) {
@@ -136,34 +178,52 @@ function createTierBar(partition) {
   return createBar(parts, sumValues(parts, ([, offsetCount]) => offsetCount));
 }
 
-function createPartitionRow({name, partition}) {
+function createPartitionRow({topicName, partition, rate}) {
   const leader = partition.leaderReplica;
   const replicas = partition.replicas.map((brokerId) =>
     createElement('span', partition.isr.includes(brokerId) ? '' : 'out-of-sync', brokerId));
   return createElement('tr', '',
-    createNameCell(name),
-    createCell(createBadge(...HEALTH_BADGES[partition.health])),
+    createPartitionNameCell(topicName, partition.index),
+    createCell(createBadge(...HEALTH_BADGES[getHealth(partition)])),
     createNumberCell(partition.leaderId < 0 ? UNKNOWN : partition.leaderId),
     createElement('td', 'replicas', ...replicas),
     createNumberCell(formatOffsets(partition.logStartOffset, partition.remoteEndOffset)),
     createNumberCell(leader ? formatOffsets(leader.localStartOffset, leader.highWatermark) : UNKNOWN),
     createCell(createTierBar(partition)),
     createNumberCell(formatBytes(partition.remoteSizeBytes)),
-    createNumberCell(leader ? formatBytes(leader.backlogBytes) : UNKNOWN));
+    createNumberCell(leader ? formatBytes(leader.backlogBytes) : UNKNOWN),
+    createNumberCell(rate === null ? UNKNOWN : formatCount(rate)));
+}
+
+/** Shows the busiest topics among the listed partitions. */
+function renderTopics(entries) {
+  const sumRates = (topicEntries) => sumValues(topicEntries, ({rate}) => rate);
+  updateChildren('topics', [...Map.groupBy(entries, ({topicName}) => topicName)]
+    .sort(([, first], [, second]) => sumRates(second) - sumRates(first))
+    .slice(0, MAX_TOPIC_ROW_COUNT)
+    .map(([topicName, topicEntries]) => createElement('tr', '', createNameCell(topicName), ...[
+      formatCount(topicEntries.length),
+      formatCount(topicEntries.filter(({partition}) => getHealth(partition) !== 'HEALTHY').length),
+      formatCount(sumRates(topicEntries)),
+      formatBytes(sumValues(topicEntries, ({partition}) => partition.remoteSizeBytes)),
+      formatBytes(sumValues(topicEntries, ({partition}) => partition.leaderReplica?.backlogBytes)),
+    ].map(createNumberCell))));
 }
 
 function renderPartitions() {
   const filterText = getElement('filter').value.trim().toLowerCase();
   const onlyUnhealthy = getElement('only-unhealthy').checked;
-  const matches = (current?.cluster.topics ?? [])
-    .filter((topic) => !topic.internal || getElement('show-internal').checked || onlyUnhealthy)
-    .flatMap((topic) => topic.partitions.map((partition) => ({name: `${topic.name}-${partition.index}`, partition})))
-    .filter(({name, partition}) => name.toLowerCase().includes(filterText) && !(onlyUnhealthy && partition.health === 'HEALTHY'));
+  const matches = listPartitions((current?.cluster.topics ?? [])
+    .filter((topic) => !topic.internal || getElement('show-internal').checked || onlyUnhealthy))
+    .filter(({name, partition}) => name.toLowerCase().includes(filterText) && !(onlyUnhealthy && getHealth(partition) === 'HEALTHY'));
+  renderTopics(matches);
+  matches.sort(getElement('sort-by-rate').checked ? (first, second) => second.rate - first.rate
+    : (first, second) => getSeverity(second.partition) - getSeverity(first.partition));
   const lastPageIndex = Math.max(0, Math.ceil(matches.length / PAGE_SIZE) - 1);
   pageIndex = Math.min(pageIndex, lastPageIndex);
   const startIndex = pageIndex * PAGE_SIZE;
   const rows = matches.slice(startIndex, startIndex + PAGE_SIZE).map(createPartitionRow);
-  getElement('partitions').replaceChildren(...rows);
+  updateChildren('partitions', rows);
   getElement('page-range').textContent = rows.length === 0 ? 'No partitions to show'
     : `${formatCount(startIndex + 1)} to ${formatCount(startIndex + rows.length)} of ${formatCount(matches.length)}`;
   getElement('previous-page').disabled = pageIndex === 0;
@@ -179,32 +239,39 @@ async function fetchStatus() {
   }
   const status = await response.json();
   if (current && status.timeMs !== current.timeMs) {
-    earlierSamples.push({timeMs: current.timeMs, brokers: current.cluster.brokers});
+    const highWatermarks = new Map(listPartitions(current.cluster.topics)
+      .map(({name, partition}) => [name, partition.leaderReplica?.highWatermark]));
+    earlierSamples.push({timeMs: current.timeMs, brokers: current.cluster.brokers, highWatermarks});
     earlierSamples.splice(0, earlierSamples.length - RATE_SAMPLE_COUNT);
   }
   current = status;
 }
 
+function showHealth(text, severity, errorText = '') {
+  Object.assign(getElement('health'), {textContent: text, className: `badge ${severity}`});
+  Object.assign(getElement('error'), {textContent: errorText, hidden: !errorText});
+  document.body.classList.toggle('stale', Boolean(errorText));
+}
+
+function showFailure(reason) {
+  showHealth('Unknown', 'warning',
+    `This broker does not answer (${reason}), so the page is out of date. Every other broker serves the same page.`);
+}
+
 async function refreshPage() {
+  const staleTimer = setTimeout(() => showFailure(`no response for ${STALE_TIMEOUT_MS / 1000} s`), STALE_TIMEOUT_MS);
   try {
     if (!document.hidden || !current) {
       await fetchStatus();
-      // Rendering would discard text that the user has selected in order to copy it.
-      if (getSelection().isCollapsed) {
-        renderSummary();
-        getElement('brokers').replaceChildren(...current.cluster.brokers.map(createBrokerRow));
-        renderPartitions();
-      }
-      getElement('error').hidden = true;
+      showHealth(...(current.cluster.healthy ? ['Healthy', 'good'] : ['Needs attention', 'critical']));
+      renderSummary();
+      updateChildren('brokers', current.cluster.brokers.map(createBrokerRow));
+      renderPartitions();
     }
   } catch (error) {
-    getElement('health').textContent = 'Unknown';
-    getElement('health').className = 'badge warning';
-    getElement('error').textContent = `This broker does not answer (${error.message}), so the page is out of date. `
-      + 'Every other broker serves the same page.';
-    getElement('error').hidden = false;
+    showFailure(error.message);
   }
-  document.body.classList.toggle('stale', !getElement('error').hidden);
+  clearTimeout(staleTimer);
   setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
 
@@ -213,7 +280,7 @@ function showPage(index) {
   renderPartitions();
 }
 
-for (const id of ['filter', 'only-unhealthy', 'show-internal']) {
+for (const id of ['filter', 'only-unhealthy', 'show-internal', 'sort-by-rate']) {
   getElement(id).addEventListener('input', () => showPage(0));
 }
 getElement('previous-page').addEventListener('click', () => showPage(pageIndex - 1));

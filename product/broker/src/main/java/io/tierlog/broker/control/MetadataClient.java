@@ -152,10 +152,10 @@ public final class MetadataClient implements ControllerClient {
     /** Sets the condition that the heartbeats report, and reports a change other than of the delays at once. */
     public void reportCondition(BrokerCondition newCondition) {
         loop.execute(() -> {
-            boolean urgent = condition.blockedMs() != newCondition.blockedMs()
+            boolean requiresImmediateHeartbeat = condition.blockedMs() != newCondition.blockedMs()
                     || !condition.unreachableBrokerIds().equals(newCondition.unreachableBrokerIds());
             condition = newCondition;
-            if (urgent) {
+            if (requiresImmediateHeartbeat) {
                 sendSessionHeartbeat();
             }
         });

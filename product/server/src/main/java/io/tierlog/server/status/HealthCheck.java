@@ -13,6 +13,7 @@ import io.tierlog.server.status.ClusterStatus.Topic;
 import io.tierlog.server.status.ClusterStatus.Usage;
 import io.tierlog.tiering.TieringStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -85,6 +86,7 @@ final class HealthCheck {
 
     private List<String> listPartitionNames(Predicate<ClusterStatus.Partition> condition) {
         return topics.stream()
+                .sorted(Comparator.comparing(ClusterStatus.Topic::internal))
                 .flatMap(topic -> topic.partitions().stream()
                         .filter(condition)
                         .map(partition ->

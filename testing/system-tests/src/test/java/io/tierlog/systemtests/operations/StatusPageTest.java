@@ -49,6 +49,13 @@ class StatusPageTest {
             return browser.getTexts("#totals dd").getFirst().matches("[1-9][\\d.]* [KM]iB/s");
         });
 
+        browser.waitForText("#topics tr", "positions\t3,000\t0");
+        browser.clickElement("#sort-by-rate");
+        Conditions.waitUntil("the busiest partition is first", () -> {
+            clients.produceValues(new TopicPartition("positions", 2000), Monitoring.createValues(500));
+            return browser.getTexts("#partitions td:first-child").getFirst().equals("positions-2000");
+        });
+        browser.clickElement("#sort-by-rate");
         browser.waitForText("#page-range", "1 to 50 of 3,001");
         browser.clickElement("#next-page");
         assertThat(browser.getTexts("#partitions td:first-child")).hasSize(50).startsWith("positions-49");
@@ -66,7 +73,13 @@ class StatusPageTest {
         });
         assertThat(browser.getErrors()).isEmpty();
 
+        cluster.killNodes(NodeName.nameController(1), NodeName.nameBroker(2));
+        browser.waitForText("#partitions tr:first-child", "leader does not answer");
+
+        cluster.pauseNodes(NodeName.nameBroker(1));
+        browser.waitForText("#error", "no response for 4 s");
         cluster.killNodes(NodeName.nameBroker(1));
+        browser.waitForText("#error", "Failed to fetch");
         browser.waitForText("#error", "out of date");
         assertThat(browser.getTexts("#health")).containsExactly("Unknown");
         assertThat(browser.getErrors()).isNotEmpty();
