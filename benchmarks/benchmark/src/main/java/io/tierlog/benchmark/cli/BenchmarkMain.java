@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             RunCommand.class,
             GroupsCommand.class,
+            TransactionsCommand.class,
             CompactionCommand.class,
             RequestsCommand.class,
             CompareCommand.class,

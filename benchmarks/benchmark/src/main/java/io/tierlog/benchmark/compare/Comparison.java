@@ -88,6 +88,43 @@ public final class Comparison {
     public void runSystems(Consumer<RunResult> onResult) throws IOException, InterruptedException {
         CpuLayout layout = CpuLayout.detectLayout(config.getBrokerCount(load.getWorkload()), config.cpusPerBroker);
         Path minioProgram = installMinio();
+        prepareSystems(layout);
+        configureLoad();
+        Map<String, Double> rates = new HashMap<>(config.systemRates);
+        double defaultRate = load.getRate();
+        for (int repeat = 0; repeat < config.repeatCount; repeat++) {
+            for (Map.Entry<String, Path> system : systemDirectories.entrySet()) {
+                load.setRate(rates.getOrDefault(system.getKey(), defaultRate));
+                RunResult run = runSystem(system.getKey(), system.getValue(), layout, minioProgram);
+                if (method.isSearch()) {
+                    run.findHighestStep().ifPresent(step -> rates.put(system.getKey(), step.offeredRate()));
+                }
+                onResult.accept(run);
+            }
+        }
+    }
+
+    /** A measurement that needs only the name and the bootstrap servers of a system. */
+    public interface ClientTask {
+        void runTask(String systemName, String bootstrapServers) throws IOException, InterruptedException;
+    }
+
+    /** Runs {@code task} instead of the workload, on the same clusters as {@link #runSystems}. */
+    public void runOnEachSystem(ClientTask task) throws IOException, InterruptedException {
+        CpuLayout layout = CpuLayout.detectLayout(config.getBrokerCount(load.getWorkload()), config.cpusPerBroker);
+        Path minioProgram = installMinio();
+        prepareSystems(layout);
+        for (int repeat = 0; repeat < config.repeatCount; repeat++) {
+            for (Map.Entry<String, Path> system : systemDirectories.entrySet()) {
+                runOnCluster(system.getKey(), system.getValue(), layout, minioProgram, (_, _, _) -> {
+                    task.runTask(system.getKey(), load.getBootstrapServers());
+                    return true;
+                });
+            }
+        }
+    }
+
+    private void prepareSystems(CpuLayout layout) throws IOException, InterruptedException {
         for (Map.Entry<String, Path> system : systemDirectories.entrySet()) {
             runSetupCommand(
                     system.getKey().equals(KAFKA)
@@ -108,19 +145,6 @@ public final class Comparison {
                 layout.generatorCpus(),
                 String.valueOf(ProcessHandle.current().pid())));
         LOG.info("{}", layout);
-        configureLoad();
-        Map<String, Double> rates = new HashMap<>(config.systemRates);
-        double defaultRate = load.getRate();
-        for (int repeat = 0; repeat < config.repeatCount; repeat++) {
-            for (Map.Entry<String, Path> system : systemDirectories.entrySet()) {
-                load.setRate(rates.getOrDefault(system.getKey(), defaultRate));
-                RunResult run = runSystem(system.getKey(), system.getValue(), layout, minioProgram);
-                if (method.isSearch()) {
-                    run.findHighestStep().ifPresent(step -> rates.put(system.getKey(), step.offeredRate()));
-                }
-                onResult.accept(run);
-            }
-        }
     }
 
     private void configureLoad() {
@@ -145,7 +169,30 @@ public final class Comparison {
         }
     }
 
+    private interface ClusterTask<T> {
+        T runTask(Workspace workspace, BenchmarkStore store, Cluster cluster) throws IOException, InterruptedException;
+    }
+
     private RunResult runSystem(String name, Path systemDirectory, CpuLayout layout, Path minioProgram)
+            throws IOException, InterruptedException {
+        return runOnCluster(name, systemDirectory, layout, minioProgram, (workspace, store, cluster) -> {
+            try (ClusterObserver observer =
+                    new ClusterObserver(workspace, layout, cluster, store, load, replay, config)) {
+                RunResult run = new WorkloadRunner(load, replay, method, observer).runWorkload(name, Instant.now());
+                if (config.idleSeconds > 0) {
+                    Duration idleDuration = Duration.ofSeconds(config.idleSeconds);
+                    Thread.sleep(idleDuration);
+                    run = run.addMetrics(ResourceMonitor.measureIdleCpu(cluster, idleDuration));
+                }
+                return fault == ClusterFault.NONE
+                        ? run
+                        : new RunResult(name, run.workload() + " " + fault, run.search(), run.steps());
+            }
+        });
+    }
+
+    private <T> T runOnCluster(
+            String name, Path systemDirectory, CpuLayout layout, Path minioProgram, ClusterTask<T> task)
             throws IOException, InterruptedException {
         Path logDirectory = directory.resolve(Instant.now().getEpochSecond() + "-" + name);
         LOG.info("Starting {}; its logs are in {}", name, logDirectory);
@@ -171,18 +218,7 @@ public final class Comparison {
             }
             load.setSecurityProperties(security == null ? Map.of() : security.getUserSettings());
             LOG.info("bootstrapServers={}, brokerPids={}", load.getBootstrapServers(), cluster.getBrokers());
-            try (ClusterObserver observer =
-                    new ClusterObserver(workspace, layout, cluster, store, load, replay, config)) {
-                RunResult run = new WorkloadRunner(load, replay, method, observer).runWorkload(name, Instant.now());
-                if (config.idleSeconds > 0) {
-                    Duration idleDuration = Duration.ofSeconds(config.idleSeconds);
-                    Thread.sleep(idleDuration);
-                    run = run.addMetrics(ResourceMonitor.measureIdleCpu(cluster, idleDuration));
-                }
-                return fault == ClusterFault.NONE
-                        ? run
-                        : new RunResult(name, run.workload() + " " + fault, run.search(), run.steps());
-            }
+            return task.runTask(workspace, store, cluster);
         }
     }
 

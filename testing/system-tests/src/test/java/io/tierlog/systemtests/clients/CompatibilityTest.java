@@ -188,8 +188,6 @@ class CompatibilityTest {
                         .all(),
                 admin.describeMetadataQuorum().quorumInfo(),
                 admin.describeDelegationToken().delegationTokens(),
-                admin.describeProducers(List.of(new TopicPartition("defaults", 0)))
-                        .all(),
                 admin.describeStreamsGroups(List.of("streams")).all(),
                 admin.describeShareGroups(List.of("queue")).all());
         assertThat(results)

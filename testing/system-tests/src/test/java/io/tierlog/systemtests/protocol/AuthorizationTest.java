@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -52,14 +54,16 @@ class AuthorizationTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster().setControllerCount(1);
 
-    private static final String AUTHORIZATION_ERROR = "(?i)errorCode=(29|30|31)\\b";
+    private static final String AUTHORIZATION_ERROR = "(?i)errorCode=(29|30|31|53)\\b";
     private static final Set<ApiKeys> LOGIN_KEYS =
             EnumSet.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
     /** These answer any user, and omit what it may not describe. */
-    private static final Set<ApiKeys> FILTERED_KEYS = EnumSet.of(ApiKeys.DESCRIBE_CLUSTER, ApiKeys.LIST_GROUPS);
+    private static final Set<ApiKeys> FILTERED_KEYS =
+            EnumSet.of(ApiKeys.DESCRIBE_CLUSTER, ApiKeys.LIST_GROUPS, ApiKeys.LIST_TRANSACTIONS);
 
     private static SecuredCluster secured;
     private static List<ApiKeys> advertisedKeys;
+    private static ApiVersionsResponseData.ApiVersionCollection advertisedVersions;
 
     /** The name of a topic with one record, and of a group with one offset. */
     private RawTopic topic;
@@ -68,11 +72,13 @@ class AuthorizationTest {
     static void startCluster() throws Exception {
         secured = SecuredCluster.start(CLUSTER);
         try (RawConnection connection = secured.openConnection()) {
-            advertisedKeys =
-                    connection.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys().stream()
-                            .map(api -> ApiKeys.forId(api.apiKey()))
-                            .filter(apiKey -> !LOGIN_KEYS.contains(apiKey))
-                            .toList();
+            advertisedVersions = connection
+                    .<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0)
+                    .apiKeys();
+            advertisedKeys = advertisedVersions.stream()
+                    .map(api -> ApiKeys.forId(api.apiKey()))
+                    .filter(apiKey -> !LOGIN_KEYS.contains(apiKey))
+                    .toList();
         }
     }
 
@@ -98,7 +104,7 @@ class AuthorizationTest {
                         assertThat(SecuredCluster.logIn(connection, SecuredCluster.SUPER_USER_NAME, "wrong"))
                                 .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED);
                     }
-                    short version = apiKey.latestVersion(false);
+                    short version = advertisedVersions.find(apiKey.id).maxVersion();
                     assertThatThrownBy(() -> connection.call(createRequest(apiKey, version), version))
                             .as(apiKey.name)
                             .isInstanceOfAny(EOFException.class, SocketException.class, SSLException.class);
@@ -121,7 +127,9 @@ class AuthorizationTest {
         List<Object> expectedState = describeState();
         try (RawConnection connection = openSession("outsider")) {
             for (ApiKeys apiKey : advertisedKeys) {
-                for (short version = apiKey.oldestVersion(); version <= apiKey.latestVersion(false); version++) {
+                for (short version = apiKey.oldestVersion();
+                        version <= advertisedVersions.find(apiKey.id).maxVersion();
+                        version++) {
                     ApiMessage request = createRequest(apiKey, version);
                     var response = assertThat(connection.call(request, version).toString())
                             .as("%s version=%d", apiKey, version);
@@ -170,12 +178,36 @@ class AuthorizationTest {
         assertThat(describeState()).isEqualTo(expectedState);
     }
 
+    @Test
+    void requiresWriteOnTheTransactionalId() throws Exception {
+        TestClients user = secured.createUser("writer");
+        secured.allowOperation("writer", AclOperation.WRITE, ResourceType.TOPIC, topic.name());
+        secured.allowOperation("writer", AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, "own");
+        try (var producer = user.createProducer(Map.of("transactional.id", "own"));
+                RawConnection connection = openSession("writer")) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic.name(), "permitted")).get();
+            producer.commitTransaction();
+            assertThat(connection
+                            .call(new InitProducerIdRequestData().setTransactionalId("other"), 4)
+                            .toString())
+                    .contains("errorCode=53");
+            assertThat(connection
+                            .call(
+                                    topic.createProduce(0, RawTopic.createBatch("refused"))
+                                            .setTransactionalId("other"),
+                                    12)
+                            .toString())
+                    .contains("errorCode=53");
+        }
+    }
     /** Fails for a request type without a rule, and shows that the refusals above are not caused by the requests' form. */
     @Test
     void refusesNoRequestOfASuperUser() throws Exception {
         try (RawConnection connection = openSession(SecuredCluster.SUPER_USER_NAME)) {
             for (ApiKeys apiKey : advertisedKeys) {
-                short version = apiKey.latestVersion(false);
+                short version = advertisedVersions.find(apiKey.id).maxVersion();
                 assertThat(connection
                                 .call(createRequest(apiKey, version), version)
                                 .toString())
@@ -254,7 +286,7 @@ class AuthorizationTest {
             struct.set(
                     field,
                     switch (field.def.name) {
-                        case "transactional_id" -> null;
+                        case "transactional_id" -> field.def.type.isNullable() ? null : topic.name();
                         case "acks" -> (Object) (short) 1;
                         case "endpoint_type" -> (Object) (byte) 1;
                         // A topic, a literal pattern, all operations, deny, and SCRAM-SHA-512.

@@ -1,0 +1,5 @@
+/** The closed-loop benchmark of transactions. */
+@NullMarked
+package io.tierlog.benchmark.transaction;
+
+import org.jspecify.annotations.NullMarked;
