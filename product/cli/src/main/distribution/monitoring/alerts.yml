@@ -129,3 +129,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its open file limit"
           description: "Raise the limit. A broker refuses connections at 80%."
+      - alert: TierlogGroupLag
+        expr: max by (job, group, topic) (tierlog_group_lag_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} is over 15 minutes behind topic {{ $labels.topic }}"
+          description: "'tierlog group describe' shows its members and partitions. Delete the group if it is no longer used."

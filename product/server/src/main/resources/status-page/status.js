@@ -4,7 +4,7 @@ const REQUEST_TIMEOUT_MS = 20000;
 const STALE_TIMEOUT_MS = 4000;
 const RATE_SAMPLE_COUNT = 10;
 const PAGE_SIZE = 50;
-const MAX_TOPIC_ROW_COUNT = 20;
+const MAX_SUMMARY_ROW_COUNT = 20;
 const MAX_NAME_LENGTH = 36;
 const UNKNOWN = '–';
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB', 'EiB'];
@@ -141,6 +141,11 @@ function createProblemItem({description, action}) {
     createElement('strong', '', title), description.slice(title.length), createElement('div', 'muted', action));
 }
 
+function createGroupRow({groupId, topic, recordCount, ageMs}) {
+  return createElement('tr', '', createNameCell(groupId), createNameCell(topic),
+    createNumberCell(formatCount(recordCount)), createNumberCell(formatDuration(ageMs)));
+}
+
 function createBrokerRow(broker) {
   const {usage} = broker;
   const state = usage ? createBadge(broker.status.toLowerCase(), broker.status === 'ACTIVE' ? 'good' : 'warning')
@@ -200,7 +205,7 @@ function renderTopics(entries) {
   const sumRates = (topicEntries) => sumValues(topicEntries, ({rate}) => rate);
   updateChildren('topics', [...Map.groupBy(entries, ({topicName}) => topicName)]
     .sort(([, first], [, second]) => sumRates(second) - sumRates(first))
-    .slice(0, MAX_TOPIC_ROW_COUNT)
+    .slice(0, MAX_SUMMARY_ROW_COUNT)
     .map(([topicName, topicEntries]) => createElement('tr', '', createNameCell(topicName), ...[
       formatCount(topicEntries.length),
       formatCount(topicEntries.filter(({partition}) => getHealth(partition) !== 'HEALTHY').length),
@@ -266,6 +271,7 @@ async function refreshPage() {
       showHealth(...(current.cluster.healthy ? ['Healthy', 'good'] : ['Needs attention', 'critical']));
       renderSummary();
       updateChildren('brokers', current.cluster.brokers.map(createBrokerRow));
+      updateChildren('groups', current.cluster.groupLags.slice(0, MAX_SUMMARY_ROW_COUNT).map(createGroupRow));
       renderPartitions();
     }
   } catch (error) {

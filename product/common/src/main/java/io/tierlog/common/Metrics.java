@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /** The named measurements of one node. Thread-safe. Registrations of the same name are summed when read. */
 public final class Metrics {
@@ -20,6 +21,10 @@ public final class Metrics {
     /** One named distribution of durations, in seconds. */
     public record HistogramMetric(String name, String help, Histogram histogram) {}
 
+    /** A metric whose series change; {@code source} returns the value for each list of {@link #formatLabel labels}. */
+    public record Family(String name, String help, Type type, Supplier<Map<String, Double>> source) {}
+
+    private final Map<String, Family> families = new ConcurrentSkipListMap<>();
     private final Map<String, Metric> metrics = new ConcurrentSkipListMap<>();
     private final Map<String, HistogramMetric> histograms = new ConcurrentSkipListMap<>();
 
@@ -49,6 +54,20 @@ public final class Metrics {
     /** Registers a gauge. {@code source} is called from any thread. */
     public void registerGauge(String name, String help, DoubleSupplier source) {
         registerMetric(new Metric(name, help, Type.GAUGE, source));
+    }
+
+    /** Registers a family. {@code source} is called from any thread, and must bound the number of its series. */
+    public void registerFamily(String name, String help, Type type, Supplier<Map<String, Double>> source) {
+        families.put(name, new Family(name, help, type, source));
+    }
+
+    public List<Family> getFamilies() {
+        return List.copyOf(families.values());
+    }
+
+    /** Returns a label in Prometheus form, in which any {@code value} stays text. */
+    public static String formatLabel(String name, String value) {
+        return name + "=\"" + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + "\"";
     }
 
     /** Returns all counters and gauges in name order. */

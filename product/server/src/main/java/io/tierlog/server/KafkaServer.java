@@ -35,6 +35,7 @@ import io.tierlog.server.group.GroupAccess;
 import io.tierlog.server.group.GroupAdminHandlers;
 import io.tierlog.server.group.MembershipHandlers;
 import io.tierlog.server.group.OffsetHandlers;
+import io.tierlog.server.lag.GroupLagMonitor;
 import io.tierlog.server.network.KafkaListener;
 import io.tierlog.server.network.ListenerConfig;
 import io.tierlog.server.network.ListenerSecurity;
@@ -67,6 +68,7 @@ final class KafkaServer {
     private final ListenerSecurity security;
     private final Broker broker;
     private final GroupCoordinator coordinator;
+    private final GroupLagMonitor lagMonitor;
     private final ClientQuotas quotas;
     private final DiskUsage diskUsage;
     private final LongAdder failedLogins;
@@ -89,6 +91,8 @@ final class KafkaServer {
         this.security = security;
         this.broker = broker;
         this.coordinator = coordinator;
+        this.lagMonitor =
+                new GroupLagMonitor(environment, broker.getLogServices().getFirst(), coordinator);
         this.quotas = new ClientQuotas(environment.clock(), environment.metrics());
         this.failedLogins =
                 environment.metrics().createCounter("client_authentication_failures_total", "SASL logins that failed");
@@ -143,6 +147,7 @@ final class KafkaServer {
                 broker.getControllerClient()::describeControllers,
                 broker.getTiering()::getStatus,
                 broker.getHealth()::getUnreachableBrokerIds,
+                lagMonitor::getLags,
                 diskUsage,
                 environment.metrics(),
                 administrationWorker);

@@ -104,6 +104,7 @@ class ClusterStatusTest {
                         List.of()),
                 List.of(new ReplicaStatus(new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0)),
                 List.of(),
+                List.of(),
                 new TreeMap<>());
     }
 

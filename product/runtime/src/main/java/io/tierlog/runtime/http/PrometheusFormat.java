@@ -25,6 +25,13 @@ final class PrometheusFormat {
                     metric.type().name().toLowerCase(Locale.ROOT));
             format.writeSample(metric.name(), metric.source().getAsDouble());
         }
+        for (Metrics.Family family : metrics.getFamilies()) {
+            format.startFamily(
+                    family.name(), family.help(), family.type().name().toLowerCase(Locale.ROOT));
+            family.source()
+                    .get()
+                    .forEach((labels, value) -> format.writeSample(family.name() + "{" + labels + "}", value));
+        }
         metrics.getHistograms().forEach(format::writeHistogram);
         return new HttpContent(
                 HttpResponseStatus.OK,

@@ -1,6 +1,7 @@
 package io.tierlog.server.operator;
 
 import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.server.lag.GroupLag;
 import io.tierlog.tiering.TieringStatus;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,4 +21,5 @@ public record BrokerDescription(
         TieringStatus tiering,
         List<ReplicaStatus> replicas,
         List<Integer> unreachableBrokerIds,
+        List<GroupLag> groupLags,
         SortedMap<String, Double> metrics) {}

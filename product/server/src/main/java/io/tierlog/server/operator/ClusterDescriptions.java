@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Converts a metadata image into the operator API's description. */
-final class ClusterDescriptions {
+public final class ClusterDescriptions {
     private ClusterDescriptions() {}
 
     static ClusterDescription describeImage(
@@ -59,12 +59,7 @@ final class ClusterDescriptions {
     private static ClusterDescription.PartitionEntry describePartition(int index, Partition partition) {
         PartitionState state = partition.state();
         RemoteLog remoteLog = partition.remoteLog();
-        long remoteSizeBytes = remoteLog.pages().stream()
-                        .mapToLong(page -> page.sizeBytes() - page.expiredBytes())
-                        .sum()
-                + remoteLog.segments().stream()
-                        .mapToLong(RemoteSegment::sizeBytes)
-                        .sum();
+
         return new ClusterDescription.PartitionEntry(
                 index,
                 state.leaderId(),
@@ -78,7 +73,17 @@ final class ClusterDescriptions {
                 state.readOnly(),
                 remoteLog.logStartOffset(),
                 remoteLog.endOffset(),
-                remoteSizeBytes,
+                computeRemoteBytes(remoteLog),
                 remoteLog.listLostRanges());
+    }
+
+    /** Returns the size of the uploaded batches as produced. */
+    public static long computeRemoteBytes(RemoteLog remoteLog) {
+        return remoteLog.pages().stream()
+                        .mapToLong(page -> page.sizeBytes() - page.expiredBytes())
+                        .sum()
+                + remoteLog.segments().stream()
+                        .mapToLong(RemoteSegment::sizeBytes)
+                        .sum();
     }
 }

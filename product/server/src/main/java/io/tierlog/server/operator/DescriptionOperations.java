@@ -7,6 +7,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.server.api.DiskUsage;
 import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.server.lag.GroupLag;
 import io.tierlog.tiering.TieringStatus;
 import java.util.List;
 import java.util.SortedMap;
@@ -21,6 +22,7 @@ public final class DescriptionOperations {
     private final Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses;
     private final Supplier<TieringStatus> tieringStatus;
     private final Supplier<List<Integer>> unreachableBrokerIds;
+    private final Supplier<List<GroupLag>> groupLags;
     private final DiskUsage diskUsage;
     private final Metrics registry;
     private final Worker worker;
@@ -31,6 +33,7 @@ public final class DescriptionOperations {
             Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses,
             Supplier<TieringStatus> tieringStatus,
             Supplier<List<Integer>> unreachableBrokerIds,
+            Supplier<List<GroupLag>> groupLags,
             DiskUsage diskUsage,
             Metrics registry,
             Worker worker) {
@@ -39,6 +42,7 @@ public final class DescriptionOperations {
         this.controllerStatuses = controllerStatuses;
         this.tieringStatus = tieringStatus;
         this.unreachableBrokerIds = unreachableBrokerIds;
+        this.groupLags = groupLags;
         this.diskUsage = diskUsage;
         this.registry = registry;
         this.worker = worker;
@@ -67,6 +71,7 @@ public final class DescriptionOperations {
                     tieringStatus.get(),
                     replicas,
                     unreachableBrokerIds.get(),
+                    groupLags.get(),
                     metrics);
         });
     }

@@ -5,12 +5,19 @@ import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.common.Metrics;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.Topic;
+import io.tierlog.server.operator.ClusterDescriptions;
 import io.tierlog.tiering.TieringStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Samples the replicas of one broker, for its gauges and its readiness, so that a scrape never waits for a shard.
@@ -21,6 +28,8 @@ public final class BrokerMonitor {
 
     /** A sample visits every replica, so only two are taken in this many intervals while no partition changes or lags. */
     private static final int IDLE_INTERVAL_COUNT = 10;
+
+    private static final int MAX_TOPIC_COUNT = 1000;
 
     private final LogService logService;
     private final int brokerId;
@@ -100,7 +109,35 @@ public final class BrokerMonitor {
                 && !state.isr().contains(brokerId);
     }
 
+    private long getRemoteBytes(ReplicaStatus replica) {
+        Partition partition = image.getPartition(replica.partitionId());
+        return partition == null || !replica.leader()
+                ? 0
+                : ClusterDescriptions.computeRemoteBytes(partition.remoteLog());
+    }
+
+    /** Returns the series of the {@link #MAX_TOPIC_COUNT} topics with the highest sums. */
+    private Map<String, Double> sumByTopic(ToLongFunction<ReplicaStatus> value) {
+        Map<String, Double> sums = new HashMap<>();
+        for (ReplicaStatus replica : replicas) {
+            Topic topic = image.getVisibleTopic(replica.partitionId().topicId());
+            if (topic != null) {
+                sums.merge(
+                        Metrics.formatLabel("topic", topic.name()), (double) value.applyAsLong(replica), Double::sum);
+            }
+        }
+        return sums.entrySet().stream()
+                .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                .limit(MAX_TOPIC_COUNT)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
     private void registerMetrics(Metrics metrics, Supplier<TieringStatus> tieringStatus) {
+        metrics.registerFamily(
+                "topic_remote_bytes",
+                "Uncompressed bytes in the bucket of the partitions that this broker leads",
+                Metrics.Type.GAUGE,
+                () -> sumByTopic(this::getRemoteBytes));
         metrics.registerGauge("replicas", "Local replicas", () -> replicas.size());
         metrics.registerGauge("replicas_leading", "Local replicas that lead their partition", () ->
                 (double) replicas.stream().filter(ReplicaStatus::leader).count());

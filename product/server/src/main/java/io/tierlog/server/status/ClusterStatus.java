@@ -11,6 +11,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.PartitionHealth;
 import io.tierlog.runtime.system.ParallelCalls;
+import io.tierlog.server.lag.GroupLag;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
@@ -21,6 +22,7 @@ import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.server.operator.PendingDeletionSummary;
 import io.tierlog.tiering.TieringStatus;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +40,11 @@ public record ClusterStatus(
         List<Problem> problems,
         List<ControllerStatus> controllers,
         ClockStatus clocks,
+        List<GroupLag> groupLags,
         List<Broker> brokers,
         List<Topic> topics) {
+
+    private static final int MAX_LAG_COUNT = 1000;
 
     /** Something that needs attention, and what to do about it. */
     public record Problem(String description, String action) {}
@@ -160,6 +165,11 @@ public record ClusterStatus(
                 problems,
                 cluster.controllers(),
                 clocks,
+                descriptions.values().stream()
+                        .flatMap(description -> description.groupLags().stream())
+                        .sorted(Comparator.comparingLong(GroupLag::recordCount).reversed())
+                        .limit(MAX_LAG_COUNT)
+                        .toList(),
                 brokers,
                 topics);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.server.lag.GroupLag;
 import io.tierlog.tiering.TieringStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,6 +50,7 @@ class OperatorProtocolTest {
                 new TieringStatus(1, 2, 3, 0.5f, false, -1, "timeout", 4, true, List.of("key")),
                 List.of(new ReplicaStatus(partitionId, true, 1, 2, 3, 4, 5, 6, 7)),
                 List.of(3),
+                List.of(new GroupLag("billing", "events", 8, 9)),
                 new TreeMap<>(Map.of("count", 2.0)));
         OperatorRequest.DescribeBroker request = new OperatorRequest.DescribeBroker();
         assertThat(OperatorProtocol.decodeResponse(request, ByteBuffer.wrap(OperatorProtocol.encodeResult(expected))))

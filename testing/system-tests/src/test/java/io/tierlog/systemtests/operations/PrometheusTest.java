@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
@@ -78,6 +79,11 @@ class PrometheusTest {
     void firesTheUploadLagAlertInAStoreOutage() throws Exception {
         TestClients clients = cluster.start();
         clients.createTieredTopic("events", 1);
+        String groupId = "a\"b\\c\nd";
+        clients.getAdmin()
+                .alterConsumerGroupOffsets(groupId, Map.of(new TopicPartition("events", 0), new OffsetAndMetadata(100)))
+                .all()
+                .get();
         startPrometheus(Map.of());
         Conditions.waitUntil(
                 "every node is scraped",
@@ -102,12 +108,24 @@ class PrometheusTest {
                     query + " has data", () -> !runQuery(query).isEmpty() || query.contains("time_until_full"));
         }
 
+        Conditions.waitUntil(
+                "the group lags",
+                () -> runQuery("tierlog_group_lag_records == 200 and tierlog_group_lag_seconds >= 10")
+                        .at("/0/metric/group")
+                        .asText()
+                        .equals(groupId));
         cluster.getStoreFaults().setRules();
         Conditions.waitUntil("the alert ends", () -> runQuery(alertQuery).isEmpty());
         cluster.killNodes(NodeName.nameController(1));
         Conditions.waitUntil(
                 "the lack of a controller is noticed",
                 () -> runQuery("ALERTS{alertname='TierlogNoActiveController'}").size() == 1);
+        cluster.killNodes(cluster.listNodes(NodeName.Kind.BROKER));
+        Conditions.waitUntil(
+                "the lack of any node is noticed",
+                () -> runQuery("ALERTS{alertname='TierlogClusterDown', severity='critical'}")
+                                .size()
+                        == 1);
     }
 
     @Test

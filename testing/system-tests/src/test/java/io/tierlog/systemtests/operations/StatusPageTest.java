@@ -7,9 +7,11 @@ import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,11 @@ class StatusPageTest {
 
         browser.openPage(Monitoring.getNodeUri(cluster, NodeName.nameBroker(1), "/"));
         browser.waitForText("#health", "Healthy");
+        clients.getAdmin()
+                .alterConsumerGroupOffsets(MARKUP, Map.of(PARTITION, new OffsetAndMetadata(100)))
+                .all()
+                .get();
+        browser.waitForText("#groups tr", MARKUP + "\tevents\t200");
         assertThat(browser.getTexts("#brokers td:nth-child(3)")).containsExactly(MARKUP, MARKUP, MARKUP);
         assertThat(browser.getTexts("img, b")).isEmpty();
 

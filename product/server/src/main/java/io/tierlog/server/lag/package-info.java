@@ -1,0 +1,3 @@
+/** The lag of consumer groups. */
+@org.jspecify.annotations.NullMarked
+package io.tierlog.server.lag;
