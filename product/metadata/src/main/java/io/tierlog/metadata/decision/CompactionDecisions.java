@@ -127,7 +127,9 @@ final class CompactionDecisions {
     /** A range that starts in the last page may continue in the recent entries, because pages are sealed during a pass. */
     private static boolean fitsPage(
             RemoteLog log, RemoteSegment segment, PageReference page, PageReference replacedPage) {
-        return page.startOffset() == replacedPage.startOffset()
+        // No deletion would ever cover an entry that has expired before its commit.
+        return segment.endOffset() > log.getRetainedStartOffset()
+                && page.startOffset() == replacedPage.startOffset()
                 && page.startOffset() <= segment.startOffset()
                 && segment.startOffset() < replacedPage.endOffset()
                 && page.endOffset() == Math.max(replacedPage.endOffset(), segment.endOffset())

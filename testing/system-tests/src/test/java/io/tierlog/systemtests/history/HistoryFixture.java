@@ -63,11 +63,13 @@ abstract class HistoryFixture {
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
                 seed);
         RandomFaults faults;
-        try (HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
+        try (CompactedWorkload compacted = new CompactedWorkload(cluster.getClients(), "compacted", seed);
+                HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
             faults = new RandomFaults(cluster, recorder, seed);
             faults.injectFaults(selectKinds(defaultKinds), Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
             recorder.finishRecording();
+            compacted.checkHistory();
         }
 
         // A slow start prolongs the injected outage, during which no client can succeed.
