@@ -142,7 +142,9 @@ final class Replica implements PartitionReplication.Listener {
                 log.getSizeBytes(),
                 tiering.getBacklogBytes(),
                 tiering.getBacklogAgeMs(),
-                (int) log.getSegments().stream().filter(LocalSegment::isDamaged).count());
+                (int) log.getSegments().stream().filter(LocalSegment::isDamaged).count(),
+                served.getProducedBytes(),
+                served.getFetchedBytes());
     }
 
     @Override

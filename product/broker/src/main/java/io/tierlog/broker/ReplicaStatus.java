@@ -18,7 +18,9 @@ public record ReplicaStatus(
         long sizeBytes,
         long backlogBytes,
         long backlogAgeMs,
-        int damagedSegmentCount) {
+        int damagedSegmentCount,
+        long producedBytes,
+        long fetchedBytes) {
     /** Returns the highest {@link #backlogAgeMs}, or 0. */
     public static long computeUploadLagMs(List<ReplicaStatus> replicas) {
         return replicas.stream().mapToLong(ReplicaStatus::backlogAgeMs).max().orElse(0);

@@ -353,6 +353,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 || logStartOffset != reportedLogStartOffset) {
             reportedHighWatermark = highWatermark;
             reportedLogStartOffset = logStartOffset;
+            current.countFetchedBytes(records.readableBytes());
             result.addEntry(
                     new ReadSession.PartitionRead(
                             partitionId,

@@ -39,6 +39,8 @@ public final class ServedPartition {
     private @Nullable Leadership leadership;
     private boolean cutOff;
     private boolean deleted;
+    private long producedBytes;
+    private long fetchedBytes;
 
     /** {@code following} returns whether the replica follows the current leader and holds a prefix of its log. */
     public ServedPartition(
@@ -186,6 +188,22 @@ public final class ServedPartition {
 
     public void setCutOff(boolean isCutOff) {
         cutOff = isCutOff;
+    }
+
+    public void countProducedBytes(int sizeBytes) {
+        producedBytes += sizeBytes;
+    }
+
+    public void countFetchedBytes(int sizeBytes) {
+        fetchedBytes += sizeBytes;
+    }
+
+    public long getProducedBytes() {
+        return producedBytes;
+    }
+
+    public long getFetchedBytes() {
+        return fetchedBytes;
     }
 
     public void markDeleted() {

@@ -85,6 +85,7 @@ public final class PartitionWriter {
         long baseOffset = log.getEndOffset();
         tiering.prepareAppend(sizeBytes);
         leader.appendBatch(batch);
+        partition.countProducedBytes(sizeBytes);
         appendQueue.countAppend(sizeBytes, log.getEndOffset() - baseOffset);
         operation.setAppended(
                 baseOffset, log.getEndOffset(), RecordBatches.getMaxTimestamp(batch, batch.readerIndex()), delayMs);

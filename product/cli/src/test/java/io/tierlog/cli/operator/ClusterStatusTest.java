@@ -102,7 +102,8 @@ class ClusterStatusTest {
                         0,
                         storeFailing,
                         List.of()),
-                List.of(new ReplicaStatus(new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0)),
+                List.of(new ReplicaStatus(
+                        new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0, 8, 9)),
                 List.of(),
                 List.of(),
                 new TreeMap<>());

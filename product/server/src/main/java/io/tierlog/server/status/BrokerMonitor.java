@@ -138,6 +138,16 @@ public final class BrokerMonitor {
                 "Uncompressed bytes in the bucket of the partitions that this broker leads",
                 Metrics.Type.GAUGE,
                 () -> sumByTopic(this::getRemoteBytes));
+        metrics.registerFamily(
+                "topic_produced_bytes_total",
+                "Bytes of the batches that the local replicas appended as leaders",
+                Metrics.Type.COUNTER,
+                () -> sumByTopic(ReplicaStatus::producedBytes));
+        metrics.registerFamily(
+                "topic_fetched_bytes_total",
+                "Bytes of the batches that consumers fetched from the local replicas",
+                Metrics.Type.COUNTER,
+                () -> sumByTopic(ReplicaStatus::fetchedBytes));
         metrics.registerGauge("replicas", "Local replicas", () -> replicas.size());
         metrics.registerGauge("replicas_leading", "Local replicas that lead their partition", () ->
                 (double) replicas.stream().filter(ReplicaStatus::leader).count());

@@ -50,8 +50,12 @@ final class Browser implements Closeable {
                         .at("/value/ready")
                         .asBoolean());
         Map<String, ?> capabilities = Map.of(
-                "goog:chromeOptions", Map.of("binary", Programs.findProgram("chromium"), "args", arguments),
-                "goog:loggingPrefs", Map.of("browser", "SEVERE"));
+                "goog:chromeOptions",
+                Map.of("binary", Programs.findProgram("chromium"), "args", arguments),
+                "acceptInsecureCerts",
+                true,
+                "goog:loggingPrefs",
+                Map.of("browser", "SEVERE"));
         sessionPath += "/"
                 + sendCommand("POST", "", Map.of("capabilities", Map.of("alwaysMatch", capabilities)))
                         .get("sessionId")

@@ -108,6 +108,12 @@ class PrometheusTest {
                     query + " has data", () -> !runQuery(query).isEmpty() || query.contains("time_until_full"));
         }
 
+        clients.readPartition(new TopicPartition("events", 0));
+        Conditions.waitUntil(
+                "the topic's bytes are counted in both directions",
+                () -> !runQuery(
+                                "sum(tierlog_topic_fetched_bytes_total{topic='events'}) == sum(tierlog_topic_produced_bytes_total{topic='events'}) > 0")
+                        .isEmpty());
         Conditions.waitUntil(
                 "the group lags",
                 () -> runQuery("tierlog_group_lag_records == 200 and tierlog_group_lag_seconds >= 10")
