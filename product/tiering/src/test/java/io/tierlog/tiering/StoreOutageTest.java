@@ -73,6 +73,11 @@ class StoreOutageTest {
         store.setOutage(true);
         writeSegments(2, batchCount);
         simulation.runFor(Duration.ofSeconds(10));
+        // The erasure of old frames reads the WAL.
+        fixture.leader
+                .node
+                .getDisk()
+                .setReadCountFilter(path -> !path.toString().endsWith(".wal"));
         long initialReadBytes = fixture.leader.node.getDisk().getReadBytes();
 
         simulation.runFor(Duration.ofSeconds(OUTAGE_SECONDS));

@@ -149,7 +149,7 @@ final class ProcessDisk implements Disk {
                 throw new IOException("Input/output error: injected read failure for path=" + path);
             }
             int length = inode.read(destination, position);
-            if (process != null) {
+            if (process != null && disk.isReadCounted.test(path)) {
                 disk.readBytes += length;
             }
             return length;

@@ -31,6 +31,7 @@ public final class SimulatedDisk {
     boolean areReadsFailing;
     Predicate<Path> isInaccessible = _ -> false;
     long syncCount;
+    Predicate<Path> isReadCounted = _ -> true;
     long readBytes;
     long writtenBytes;
     int openFileCount;
@@ -118,6 +119,11 @@ public final class SimulatedDisk {
     /** Returns the number of file syncs and synced writes so far. */
     public long getSyncCount() {
         return syncCount;
+    }
+
+    /** Makes {@link #getReadBytes} count only the reads of the files that satisfy {@code filter}. */
+    public void setReadCountFilter(Predicate<Path> filter) {
+        isReadCounted = filter;
     }
 
     public long getReadBytes() {

@@ -29,7 +29,7 @@ class RestoreTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster();
+    final TestCluster cluster = new TestCluster().setNodeSetting("deletion.delay.ms", "0");
 
     private final List<String> expectedValues = new ArrayList<>();
     private TestClients clients;

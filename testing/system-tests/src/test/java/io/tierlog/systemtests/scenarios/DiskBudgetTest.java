@@ -50,6 +50,11 @@ class DiskBudgetTest extends ScenarioFixture {
         capacityCheck.stop();
     }
 
+    @BeforeEach
+    void disableDeletionDelay() {
+        cluster.setNodeSetting("deletion.delay.ms", "0");
+    }
+
     @Test
     void trimsTheOffsetsTopicDuringAStoreOutage() throws Exception {
         List<TopicPartition> partitions = createTopic(TOPIC, 25, SETTINGS);

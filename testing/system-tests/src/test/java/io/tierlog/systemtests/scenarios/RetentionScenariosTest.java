@@ -13,12 +13,18 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Retention, DeleteRecords and topic deletion across leader changes. */
 class RetentionScenariosTest extends ScenarioFixture {
     /** The most bytes that a record takes in a batch, if it is the only one. */
     private static final int MAX_RECORD_BYTES = RecordHistory.VALUE_BYTES + 80;
+
+    @BeforeEach
+    void disableDeletionDelay() {
+        cluster.setNodeSetting("deletion.delay.ms", "0");
+    }
 
     @Test
     void keepsTheLogStartOffsetAcrossFailures() throws Exception {

@@ -9,10 +9,16 @@ import io.tierlog.localstore.proxy.FaultRule;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The clean-up of a deleted topic. */
 class TopicDeletionScenariosTest extends ScenarioFixture {
+    @BeforeEach
+    void disableDeletionDelay() {
+        cluster.setNodeSetting("deletion.delay.ms", "0");
+    }
+
     @Test
     void deletesATopicDespiteFailures() throws Exception {
         startWithTopic(1, Map.of());
