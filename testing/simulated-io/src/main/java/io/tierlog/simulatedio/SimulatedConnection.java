@@ -173,7 +173,7 @@ final class SimulatedConnection implements Connection {
     }
 
     private void scheduleArrival() {
-        lastArrivalNanos = Math.max(lastArrivalNanos, network.drawArrivalNanos());
+        lastArrivalNanos = Math.max(lastArrivalNanos, network.drawArrivalNanos() + node.getReceiveDelayNanos());
         network.simulation.scheduleAt(lastArrivalNanos, loop, arrivalTask);
     }
 

@@ -25,6 +25,7 @@ public final class SimulatedNode {
     private Predicate<Throwable> isFatalErrorAllowed = _ -> false;
     private @Nullable Predicate<String> stalledWorkerNames;
     private Predicate<String> blockedLoopNames = _ -> false;
+    private long receiveDelayNanos;
     private LatencyRange workerLatency = new LatencyRange(20_000, 1_000_000);
 
     private long wallClockOffsetMillis;
@@ -119,6 +120,15 @@ public final class SimulatedNode {
     /** Sets the duration of a worker task; the default is 20 microseconds to 1 ms. */
     public void setWorkerLatency(Duration minimum, Duration maximum) {
         workerLatency = new LatencyRange(minimum, maximum);
+    }
+
+    /** Adds {@code delay} to the latency of each frame that this node receives. */
+    public void setReceiveDelay(Duration delay) {
+        receiveDelayNanos = delay.toNanos();
+    }
+
+    long getReceiveDelayNanos() {
+        return receiveDelayNanos;
     }
 
     /** Moves the wall clock by {@code shift}, which may be negative. */

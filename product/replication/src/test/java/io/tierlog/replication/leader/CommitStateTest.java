@@ -244,6 +244,31 @@ class CommitStateTest {
                         .collect(Collectors.joining(" "));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 5", "true, 30"})
+    void keepsALaggingFollowerLongerWhileItSyncs(boolean syncing, int expectedTickCount) {
+        startEpoch("1 2 3", false);
+        subscribeFollower(2, 50);
+        subscribeFollower(3, 10);
+        ((FakeLink) commitState.findFollower(3).getLink()).syncing = syncing;
+        for (int tick = 0; tick < expectedTickCount; tick++) {
+            commitState.onTick(50, 0);
+            assertThat(commitState.proposeChanges(LOG_END_OFFSET, 10)).isNull();
+        }
+        commitState.onTick(50, 0);
+        assertThat(commitState.proposeChanges(LOG_END_OFFSET, 10).removedFollowerIds())
+                .containsExactly(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1 2, false", "1, true"})
+    void admitsADemotedFollowerOnlyBelowTheMinimum(String isr, boolean expectedAdmission) {
+        demotedBrokerId = 3;
+        startEpoch(isr, false);
+        subscribeFollower(3, 10);
+        assertThat(commitState.isCandidate(commitState.findFollower(3))).isEqualTo(expectedAdmission);
+    }
+
     private BrokerRegistration createRegistration(int brokerId) {
         Endpoint address = new Endpoint("broker-" + brokerId, 1);
         UUID id = new UUID(0, brokerId);
