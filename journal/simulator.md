@@ -113,8 +113,8 @@ needs a broker that reaches the others while they cannot reach it, so the networ
 | A partition resumed from a remote log whose objects had all expired, and refused a running producer's next sequence | 170 of `OLD_DISKS` | A reset without a producer snapshot counts as expired state |
 | A follower of the offsets topic retained its segments at every skipped upload, which filled its disk during a store outage | 153 of `FULL_DISKS` | Superseded segments are not retained |
 | After a restore, uploads that had been skipped since the snapshot became a placeholder for a missing object | 3,998 of `RESTORE` | In the offsets topic, such a hole becomes a gap |
-| A returning disk deleted offset commits inside a gap, because a checkpoint after the recovery had superseded them | 860 of `LATE_DISKS` | Open segments are retained. Not fixed: `LocalEviction` deletes the closed ones first |
-| `quarantine/` and `retained/` do not count against `local.capacity.bytes` | 299, 313, 574 and 599 of 600 `FULL_DISKS` | Not fixed |
+| A returning disk deleted offset commits inside a gap, because a checkpoint after the recovery had superseded them | 860 of `LATE_DISKS` | A log from before a recovery neither evicts nor drops superseded segments |
+| `quarantine/` and `retained/` do not count against `local.capacity.bytes` | 299, 313, 574 and 599 of 600 `FULL_DISKS` | They count, for up to three quarters of it |
 | A broker on a nearly full file system cannot start if it must create new WALs, since it writes them before it frees the old ones | 79 of `FULL_DISKS` | Not fixed |
 
 The first two were at first proposed as documented limits, and for some commits the simulator ended such seeds early and counted them. Both reuse
@@ -156,3 +156,23 @@ first, not always the first.
 | Upload of a segment that an uncommitted marker closed | 117 | The final flush never completes |
 | Commits while the partition is recorded as fully uploaded | 1 | The checker of that record |
 | An erased broker stays eligible | none of 4,000 | `ElectionPropertyTest` and `ElectionTest`. With one bad disk at a time, the rule of two reports covers for it in the simulator. |
+
+## The first 100,000 seeds with incidents
+
+The first 3,200 seeds had passed but one. Of 100,000 on commit bfbf405, 71 failed. The seed numbers replay on that commit only.
+
+| Cause | Seeds | Change |
+|---|---|---|
+| The snapshot's last leader never committed, and its epochs refuted records that its successor did commit | 20593 | A log with a later epoch is not compared with them |
+| CreatePartitions ran before the only broker with those partitions had registered after a restore | 5482, 49921 | It is refused until then |
+| An upload that was skipped after a restore was reported as a loss | 49278, 71533 | The skipped offsets count as superseded |
+| Skipped uploads made a bucket without a first snapshot look foreign, for good | 78727 | Only objects count as history |
+| Two leaders with full disks resigned to each other 3,859 times, which aborted every upload | 37518 | Full followers leave the ISR first |
+| The capacity was exceeded, in all but two by `quarantine/` | 35 seeds | It is counted. **Six still fail**, two of them by spare files |
+| Checker: commits of a broker that was not yet ready went unobserved | 7 seeds | Its logs are read too |
+| Checker: an isolated leader's earliest offset; records that a restore brought back were not read; a slow consumer's timeout | 8 seeds | Corrected |
+| `quarantine/` fills a small volume, so the broker rejoins only after the operator deletes it | 7 seeds, such as 34382 | **Not fixed** |
+| The only surviving replica has a damaged, uploaded segment, and its followers never rebuild | 62719 | **Not fixed** |
+| A reassignment removed the last intact copy while the other disks were being destroyed | 77571 | **Not fixed** |
+| A retry across a recovery's gap was stored twice; the cause is unknown | 5260 | **Not fixed** |
+| Checker: the incident itself erases the disk that holds a retained copy | 77988 | **Not fixed** |

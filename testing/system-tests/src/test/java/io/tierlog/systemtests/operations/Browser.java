@@ -65,17 +65,16 @@ final class Browser implements Closeable {
 
     /** Returns the rendered text of each visible element that matches {@code selector}. */
     List<String> getTexts(String selector) throws IOException, InterruptedException {
-        return sendCommand(
-                        "POST",
-                        "/execute/sync",
-                        Map.of(
-                                "script",
-                                "return [...document.querySelectorAll(arguments[0])].filter(e => e.checkVisibility()).map(e => e.innerText)",
-                                "args",
-                                List.of(selector)))
+        return runScript(
+                        "return [...document.querySelectorAll(arguments[0])].filter(e => e.checkVisibility()).map(e => e.innerText)",
+                        selector)
                 .valueStream()
                 .map(JsonNode::asText)
                 .toList();
+    }
+
+    JsonNode runScript(String script, String... arguments) throws IOException, InterruptedException {
+        return sendCommand("POST", "/execute/sync", Map.of("script", script, "args", List.of(arguments)));
     }
 
     void waitForText(String selector, String expectedText) throws IOException, InterruptedException {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.SecuredCluster;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -13,6 +17,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,11 +47,7 @@ class StatusPageTest {
 
         browser.openPage(Monitoring.getNodeUri(cluster, NodeName.nameBroker(1), "/"));
         browser.waitForText("#health", "Healthy");
-        clients.getAdmin()
-                .alterConsumerGroupOffsets(MARKUP, Map.of(PARTITION, new OffsetAndMetadata(100)))
-                .all()
-                .get();
-        browser.waitForText("#groups tr", MARKUP + "\tevents\t200");
+
         assertThat(browser.getTexts("#brokers td:nth-child(3)")).containsExactly(MARKUP, MARKUP, MARKUP);
         assertThat(browser.getTexts("img, b")).isEmpty();
 
@@ -90,5 +92,38 @@ class StatusPageTest {
         browser.waitForText("#error", "out of date");
         assertThat(browser.getTexts("#health")).containsExactly("Unknown");
         assertThat(browser.getErrors()).isNotEmpty();
+    }
+
+    @Test
+    void showsGroupLagOverHttpsAndUpdatesWhileTextIsSelected() throws Exception {
+        SecuredCluster secured = SecuredCluster.start(cluster);
+        secured.createUser("operator");
+        secured.allowOperation("operator", AclOperation.DESCRIBE, ResourceType.CLUSTER, "kafka-cluster");
+        TestClients clients = cluster.getClients();
+        clients.createTieredTopic(PARTITION.topic(), 1);
+        clients.produceValues(PARTITION, Monitoring.createValues(300));
+        Browser browser = cluster.addResource(
+                new Browser(cluster.getDirectory().getPath(), cluster.getBasePort() + Monitoring.SPARE_PORT_OFFSET));
+
+        browser.openPage(URI.create("https://operator:%s@%s/"
+                .formatted(
+                        URLEncoder.encode(SecuredCluster.PASSWORD, StandardCharsets.UTF_8)
+                                .replace("+", "%20"),
+                        Monitoring.getNodeUri(cluster, NodeName.nameBroker(1), "/")
+                                .getAuthority())));
+        clients.getAdmin()
+                .alterConsumerGroupOffsets(MARKUP, Map.of(PARTITION, new OffsetAndMetadata(100)))
+                .all()
+                .get();
+        browser.waitForText("#groups tr", MARKUP + "\tevents\t200");
+        browser.waitForText("#health", "Healthy");
+        browser.runScript("getSelection().selectAllChildren(document.querySelector('#brokers td:nth-child(3)'))");
+        cluster.killNodes(NodeName.nameBroker(3));
+
+        browser.waitForText("#health", "Needs attention");
+        browser.waitForText("#problems li", ": events-0, __consumer_offsets-");
+        assertThat(browser.runScript("return getSelection().toString()").asText())
+                .isEqualTo(MARKUP);
+        assertThat(browser.getErrors()).isEmpty();
     }
 }
