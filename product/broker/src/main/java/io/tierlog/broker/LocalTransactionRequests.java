@@ -33,7 +33,9 @@ final class LocalTransactionRequests implements TransactionRequest.Sender {
     @Override
     public CompletableFuture<TransactionRequest.Response> sendRequest(TransactionRequest request) {
         TransactionService service = coordinator;
-        Topic topic = imageSupplier.get().getTopic(request.target().topicId());
+        Topic topic = service == null
+                ? null
+                : imageSupplier.get().getTopic(request.target().topicId());
         if (service != null && topic != null && topic.name().equals(Topic.OFFSETS_TOPIC_NAME)) {
             return service.handleRequest(request);
         }

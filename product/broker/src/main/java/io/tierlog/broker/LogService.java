@@ -5,12 +5,13 @@ import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.broker.fetch.ReadClient;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.write.AppendCallback;
-import io.tierlog.broker.write.PartitionTransactions;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.coordinator.TransactionService;
+import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
@@ -21,7 +22,6 @@ import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,9 +73,11 @@ public interface LogService {
     /** Sends {@code request} to the leader of its partition. Not available on a connection loop. */
     CompletableFuture<TransactionRequest.Response> sendTransactionRequest(TransactionRequest request);
 
-    /** Runs {@code operation} on the shard of a partition that this broker leads. */
-    <T> CompletableFuture<T> accessTransactions(
-            PartitionId partitionId, Function<PartitionTransactions, CompletableFuture<T>> operation);
+    /** Returns the transactions that are open in the local replica, leader or not. */
+    CompletableFuture<List<OpenTransaction>> listOpenTransactions(PartitionId partitionId);
+
+    /** Aborts the transaction that {@code producer} has open in a partition that this broker leads, unless it is committed. */
+    CompletableFuture<?> abortTransaction(PartitionId partitionId, ProducerIdentity producer);
 
     ReadSession openReadSession(ReadClient client);
 

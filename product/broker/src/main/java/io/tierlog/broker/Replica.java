@@ -10,6 +10,7 @@ import io.tierlog.broker.write.PartitionWriter;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.replication.PartitionReplication;
@@ -18,6 +19,7 @@ import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.PartitionTiering;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,10 @@ final class Replica implements PartitionReplication.Listener {
 
     ServedPartition getServedPartition() {
         return served;
+    }
+
+    List<OpenTransaction> listOpenTransactions() {
+        return log.getTransactions().listOpenTransactions(log.getEndOffset());
     }
 
     PartitionTiering getTiering() {

@@ -13,7 +13,6 @@ import io.tierlog.broker.routing.ShardLink;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.broker.write.AppendOperation;
 import io.tierlog.broker.write.AppendQueue;
-import io.tierlog.broker.write.PartitionTransactions;
 import io.tierlog.broker.write.ValidationLane;
 import io.tierlog.broker.write.ValidationScheduler;
 import io.tierlog.common.LogPosition;
@@ -21,7 +20,9 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.coordinator.TransactionService;
+import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
@@ -37,7 +38,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -152,11 +152,19 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
-    public <T> CompletableFuture<T> accessTransactions(
-            PartitionId partitionId, Function<PartitionTransactions, CompletableFuture<T>> operation) {
+    public CompletableFuture<List<OpenTransaction>> listOpenTransactions(PartitionId partitionId) {
         Shard owner = getOwner(partitionId);
         return owner.callOnShard(() ->
-                operation.apply(owner.getReplica(partitionId).requireWriter(-1).getTransactions()));
+                CompletableFuture.completedFuture(owner.getReplica(partitionId).listOpenTransactions()));
+    }
+
+    @Override
+    public CompletableFuture<?> abortTransaction(PartitionId partitionId, ProducerIdentity producer) {
+        Shard owner = getOwner(partitionId);
+        return owner.callOnShard(() -> owner.getReplica(partitionId)
+                .requireWriter(-1)
+                .getTransactions()
+                .abortTransaction(producer));
     }
 
     @Override

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A live view of the transactions of one {@link LocalLog}. Owned by the shard's event loop. */
 public interface LogTransactions {
+    /** From this {@link #getEntryCount} on, uploaded segments are evicted whatever the local retention is. */
+    int EVICTION_ENTRY_COUNT = 10_000;
+
+    /** From this {@link #getEntryCount} on, a leader begins no further transaction. */
+    int MAX_ENTRY_COUNT = 50_000;
     /**
      * Returns the first offset of the oldest transaction that has no marker below the high watermark, or the high watermark if
      * that is lower. It may lie below the log's start offset.

@@ -2,9 +2,7 @@ package io.tierlog.broker.write;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ServedPartition;
-import io.tierlog.broker.routing.ShardLink;
 import io.tierlog.broker.transaction.TransactionRouter;
-import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
@@ -18,43 +16,42 @@ import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogTransactions;
-import io.tierlog.storage.ProducerSummary;
+import io.tierlog.tiering.PartitionTiering;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the {@link TransactionParticipant} of one partition in one leader epoch to its log. Owned by the shard's event loop. */
 public final class PartitionTransactions implements TransactionParticipant.Log {
-    private static final int MARKER_TIMEOUT_MS = 5_000;
 
     private final Clock clock;
     private final ServedPartition partition;
     private final LocalLog log;
+    private final PartitionTiering tiering;
     private final TransactionRouter router;
     private final LogTransactions index;
-    private final AppendQueue appendQueue;
-    private final ShardLink<AppendQueue> localLink;
-    private final Consumer<AppendOperation> markerWriter;
+    private final BiConsumer<ByteBuf, AppendCallback> markerWriter;
     private final TransactionParticipant participant;
 
-    /** {@code markerWriter} appends within the call or throws, and completes the operation later. */
+    /** {@code markerWriter} appends within the call or throws, and reports the acknowledgement later. */
     PartitionTransactions(
             Clock clock,
             EventLoop loop,
             ServedPartition partition,
             LocalLog log,
-            AppendQueue appendQueue,
+            PartitionTiering tiering,
             TransactionRouter router,
-            Consumer<AppendOperation> markerWriter) {
+            BiConsumer<ByteBuf, AppendCallback> markerWriter) {
         this.clock = clock;
         this.partition = partition;
         this.log = log;
+        this.tiering = tiering;
         this.index = log.getTransactions();
-        this.appendQueue = appendQueue;
-        this.localLink = ShardLink.connectLoops(loop, loop, appendQueue);
+
         this.markerWriter = markerWriter;
         this.router = router;
         this.participant = new TransactionParticipant(log.getPartitionId(), loop, this, router::getImage, router);
@@ -69,41 +66,41 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
         return participant.abortTransaction(producer);
     }
 
-    /** Returns the producers with an open transaction, oldest first. */
-    public List<ProducerSummary> listProducers(int maxCount) {
-        return index.listOpenTransactions(log.getEndOffset()).stream()
-                .limit(maxCount)
-                .map(open -> new ProducerSummary(open.producerId(), open.producerEpoch(), -1, -1, open.firstOffset()))
-                .toList();
+    /** Throws if the producer of a batch that is not transactional has an open transaction. */
+    void checkPlainBatch(ByteBuf batch) {
+        long producerId = RecordBatches.getProducerId(batch, batch.readerIndex());
+        if (index.findOpenTransaction(producerId) != null) {
+            throw new RequestException(
+                    Errors.INVALID_TXN_STATE,
+                    "producerId=%d has an open transaction, but its batch is not transactional".formatted(producerId));
+        }
     }
 
-    /** Returns whether the batch may be appended now, or throws. Otherwise the operation is submitted again or fails later. */
-    boolean admitOperation(AppendOperation operation) {
-        ByteBuf batch = operation.getBatch();
+    /** Returns whether the transactional batch may be appended now, or throws. Otherwise one of the callbacks runs later. */
+    boolean admitBatch(
+            ByteBuf batch,
+            @Nullable TransactionalWrite write,
+            boolean waitsForIsr,
+            Runnable retry,
+            Consumer<RequestException> onRefused) {
         long producerId = RecordBatches.getProducerId(batch, batch.readerIndex());
-        if (!RecordBatches.isTransactional(batch, batch.readerIndex())) {
-            if (index.findOpenTransaction(producerId) != null) {
-                throw new RequestException(
-                        Errors.INVALID_TXN_STATE,
-                        "producerId=%d has an open transaction, but its batch is not transactional"
-                                .formatted(producerId));
-            }
-            return true;
-        }
-        TransactionalWrite write = operation.getTransaction();
-        if (write == null || producerId < 0 || !operation.waitsForIsr()) {
+        if (write == null || producerId < 0 || !waitsForIsr) {
             throw new RequestException(
                     Errors.INVALID_RECORD,
                     "A transactional batch requires a transactional id, a producer id and acks=all");
+        }
+        if (index.getEntryCount() >= LogTransactions.MAX_ENTRY_COUNT && index.findOpenTransaction(producerId) == null) {
+            tiering.closeSegmentBelow(log.getEndOffset());
+            throw new RequestException(
+                    Errors.KAFKA_STORAGE_ERROR,
+                    "%s has %d open or aborted transactions; it begins more after an upload"
+                            .formatted(partition, index.getEntryCount()));
         }
         ProducerIdentity producer =
                 new ProducerIdentity(producerId, RecordBatches.getProducerEpoch(batch, batch.readerIndex()));
         try {
             return participant.admitWrite(
-                    producer,
-                    write,
-                    () -> appendQueue.submitOperation(operation),
-                    refusal -> operation.failAppend(translateRefusal(refusal)));
+                    producer, write, retry, refusal -> onRefused.accept(translateRefusal(refusal)));
         } catch (RequestException refusal) {
             throw translateRefusal(refusal);
         }
@@ -152,16 +149,7 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
             throw new RequestException(Errors.KAFKA_STORAGE_ERROR, "The tail cache of %s is full".formatted(partition));
         }
         CompletableFuture<Long> result = new CompletableFuture<>();
-        markerWriter.accept(new AppendOperation(
-                localLink,
-                log.getPartitionId(),
-                LogPosition.NO_EPOCH,
-                marker,
-                true,
-                false,
-                MARKER_TIMEOUT_MS,
-                null,
-                AppendCallback.completeFuture(result)));
+        markerWriter.accept(marker, AppendCallback.completeFuture(result));
         return result;
     }
 

@@ -2,7 +2,9 @@ package io.tierlog.broker.write;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.broker.routing.ShardLink;
 import io.tierlog.broker.transaction.TransactionRouter;
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class PartitionWriter {
     private static final int MIN_CONFIRMATION_TIMEOUT_MS = 1_000;
+    private static final int MARKER_TIMEOUT_MS = 5_000;
 
     private final EventLoop loop;
     private final ServedPartition partition;
@@ -53,8 +56,19 @@ public final class PartitionWriter {
         this.leader = leader;
         this.appendQueue = appendQueue;
         this.admission = new WriteAdmission(clock, partition, log, tiering, leader, appendQueue);
-        this.transactions =
-                new PartitionTransactions(clock, loop, partition, log, appendQueue, transactionRouter, operation -> {
+        ShardLink<AppendQueue> localLink = ShardLink.connectLoops(loop, loop, appendQueue);
+        this.transactions = new PartitionTransactions(
+                clock, loop, partition, log, tiering, transactionRouter, (marker, callback) -> {
+                    AppendOperation operation = new AppendOperation(
+                            localLink,
+                            log.getPartitionId(),
+                            LogPosition.NO_EPOCH,
+                            marker,
+                            true,
+                            false,
+                            MARKER_TIMEOUT_MS,
+                            null,
+                            callback);
                     appendBatch(operation);
                     awaitAcknowledgement(operation);
                 });
@@ -70,7 +84,15 @@ public final class PartitionWriter {
         }
         ByteBuf batch = operation.getBatch();
         boolean isMarker = RecordBatches.isControlBatch(batch, batch.readerIndex());
-        if (!isMarker && !transactions.admitOperation(operation)) {
+        if (!RecordBatches.isTransactional(batch, batch.readerIndex())) {
+            transactions.checkPlainBatch(batch);
+        } else if (!isMarker
+                && !transactions.admitBatch(
+                        batch,
+                        operation.getTransaction(),
+                        operation.waitsForIsr(),
+                        () -> appendQueue.submitOperation(operation),
+                        operation::failAppend)) {
             return;
         }
         AppendedBatch original = isMarker ? null : log.checkSequence(batch);

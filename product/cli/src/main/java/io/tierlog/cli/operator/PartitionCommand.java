@@ -143,6 +143,10 @@ public final class PartitionCommand {
                     printMessage(partition + " has a writable leader");
                 }
             }
+            if (!partitions.isEmpty()) {
+                printMessage(
+                        "A transaction that has records in a gap, or is open at its start, may end up visible only in other partitions. Brokers log each one that they abort.");
+            }
             checkUsage(acceptDataLoss, "Nothing was changed. Recovery requires --accept-data-loss");
         }
 

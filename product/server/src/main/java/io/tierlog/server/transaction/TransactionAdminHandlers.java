@@ -4,10 +4,10 @@ import io.tierlog.broker.LogService;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
 import io.tierlog.common.io.Worker;
+import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.coordinator.TransactionService;
 import io.tierlog.coordinator.consumer.TopicPattern;
 import io.tierlog.coordinator.participant.ProducerIdentity;
-import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.transaction.TransactionSummary;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
@@ -15,7 +15,6 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
-import io.tierlog.storage.ProducerSummary;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -95,12 +94,11 @@ public final class TransactionAdminHandlers {
                 collector.addOperation(
                         () -> {
                             context.getPermissions().requireTopic(topic.name(), AclOperation.READ);
-                            return logService.accessTransactions(
-                                    ImageQueries.requirePartition(metadata.getImage(), topic.name(), index),
-                                    partition -> CompletableFuture.completedFuture(
-                                            partition.listProducers(Math.ceilDiv(MAX_PRODUCER_COUNT, partitionCount))));
+                            return logService.listOpenTransactions(
+                                    ImageQueries.requirePartition(metadata.getImage(), topic.name(), index));
                         },
                         producers -> result.setActiveProducers(producers.stream()
+                                .limit(Math.ceilDiv(MAX_PRODUCER_COUNT, partitionCount))
                                 .map(TransactionAdminHandlers::describeProducer)
                                 .toList()),
                         (code, message) -> result.setErrorCode(code).setErrorMessage(message));
@@ -135,15 +133,14 @@ public final class TransactionAdminHandlers {
         return collector.completeWith(response);
     }
 
-    private CompletableFuture<TransactionRequest.Response> abortTransaction(
+    private CompletableFuture<?> abortTransaction(
             WriteTxnMarkersRequestData.WritableTxnMarker marker, String topicName, int index) {
         if (marker.transactionResult()) {
             throw new RequestException(Errors.INVALID_REQUEST, "Only its producer can commit a transaction");
         }
-        return logService.accessTransactions(
+        return logService.abortTransaction(
                 ImageQueries.requirePartition(metadata.getImage(), topicName, index),
-                partition ->
-                        partition.abortTransaction(new ProducerIdentity(marker.producerId(), marker.producerEpoch())));
+                new ProducerIdentity(marker.producerId(), marker.producerEpoch()));
     }
 
     private static ListTransactionsResponseData filterTransactions(
@@ -193,12 +190,10 @@ public final class TransactionAdminHandlers {
         });
     }
 
-    private static DescribeProducersResponseData.ProducerState describeProducer(ProducerSummary producer) {
+    private static DescribeProducersResponseData.ProducerState describeProducer(OpenTransaction producer) {
         return new DescribeProducersResponseData.ProducerState()
                 .setProducerId(producer.producerId())
-                .setProducerEpoch(producer.epoch())
-                .setLastSequence(producer.lastSequence())
-                .setLastTimestamp(producer.lastTimestamp())
-                .setCurrentTxnStartOffset(producer.transactionStartOffset());
+                .setProducerEpoch(producer.producerEpoch())
+                .setCurrentTxnStartOffset(producer.firstOffset());
     }
 }

@@ -7,6 +7,7 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.LogTransactions;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
@@ -81,6 +82,7 @@ public final class LocalEviction {
             RemoteSegment entry = match.entry();
             long expiryTimeMs = RemoteRetention.computeExpiryTimeMs(entry.commitTimeMs(), config.localRetentionMs());
             boolean due = match.endOffset() <= Math.max(mandatoryEndOffset, hiddenEndOffset)
+                    || log.getTransactions().getEntryCount() >= LogTransactions.EVICTION_ENTRY_COUNT
                     || expiryTimeMs <= replica.getImage().clusterTimeMs()
                     || (config.localRetentionBytes() >= 0
                             && log.getSizeBytes() - match.sizeBytes() >= config.localRetentionBytes());

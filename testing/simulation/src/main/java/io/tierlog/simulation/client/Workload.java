@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of one seed: producers, consumers and offset probes on every partition of one topic, and committers. */
 public final class Workload {
@@ -35,6 +36,7 @@ public final class Workload {
     private int requestedPartitionCount;
     private boolean discovering;
     private boolean reading;
+    private @Nullable TransactionWorkload transactions;
 
     public Workload(SimulatedCluster cluster, InvariantChecker checker) {
         this.cluster = cluster;
@@ -47,9 +49,14 @@ public final class Workload {
         return Collections.unmodifiableList(partitions);
     }
 
-    /** Returns {@link #getPartitions} and the partition of the offsets topic, if the seed commits offsets. */
+    /** Returns {@link #getPartitions} and the partitions of offsets and of transactions, if the seed has those. */
     public List<PartitionId> getAllPartitions() {
-        return Stream.concat(partitions.stream(), offsetsPartitions.stream()).toList();
+        return Stream.of(
+                        partitions,
+                        offsetsPartitions,
+                        transactions == null ? List.<PartitionId>of() : transactions.getPartitions())
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Returns {@link #getAllPartitions} without those that a restored image does not have yet. */
@@ -74,7 +81,8 @@ public final class Workload {
     /** Creates the topics, and starts the clients. */
     public void startClients(int partitionCount, Map<String, String> settings, boolean commitsOffsets) {
         List<PartitionId> created = cluster.createTopic(TOPIC_NAME, partitionCount, settings);
-        if (commitsOffsets) {
+        boolean runsTransactions = simulation.getSeed() % 11 < 3;
+        if (commitsOffsets || runsTransactions) {
             offsetsPartitions =
                     cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1, Map.of("segment.ms", "700", "retention.ms", "-1"));
             checker.getHistory(offsetsPartitions.getFirst()).allowDeletionBelow(Long.MAX_VALUE);
@@ -83,6 +91,22 @@ public final class Workload {
                         new SimulatedCommitter(cluster, checker, offsetsPartitions.getFirst(), TOPIC_NAME, groupId));
             }
             committers.forEach(SimulatedCommitter::startCommitting);
+        }
+        if (runsTransactions) {
+            transactions = new TransactionWorkload(
+                    cluster,
+                    checker,
+                    offsetsPartitions.getFirst(),
+                    Map.of(
+                            "segment.bytes",
+                            "65536",
+                            "segment.ms",
+                            cluster.chooseElement(List.of("150", "700", "3000")),
+                            "local.retention.ms",
+                            cluster.chooseElement(List.of("1", "2000")),
+                            "retention.ms",
+                            "-1"));
+            transactions.startClients();
         }
         produceInterval = Duration.ofMillis((long) cluster.chooseElement(List.of(40, 150, 600)) * partitionCount);
         reading = true;
@@ -111,6 +135,9 @@ public final class Workload {
 
     /** Stops the consumers and the offset probes, and runs until their last requests have ended. */
     public void stopReaders() {
+        if (transactions != null) {
+            transactions.setSplit(true);
+        }
         reading = false;
         Stream.concat(liveConsumers.stream(), replayConsumers.stream()).forEach(SimulatedConsumer::stopConsuming);
         probers.forEach(OffsetProber::stopProbing);
@@ -119,6 +146,9 @@ public final class Workload {
 
     /** Starts the stopped consumers at their former positions, and the offset probes. */
     public void resumeReaders() {
+        if (transactions != null) {
+            transactions.setSplit(false);
+        }
         reading = true;
         Stream.concat(liveConsumers.stream(), replayConsumers.stream()).forEach(SimulatedConsumer::startConsuming);
         probers.forEach(OffsetProber::startProbing);
@@ -141,6 +171,9 @@ public final class Workload {
         liveConsumers.forEach(SimulatedConsumer::stopConsuming);
         committers.forEach(SimulatedCommitter::verifyAndStop);
         probers.forEach(OffsetProber::stopProbing);
+        if (transactions != null) {
+            transactions.finishAndCheck();
+        }
     }
 
     /** Writes once more, reads the whole history, and uploads everything. */
@@ -156,6 +189,14 @@ public final class Workload {
         partitions.forEach(partitionId -> cluster.flushPartition(partitionId, false));
     }
 
+    /** Runs until every partition has a write that is sent after this call. */
+    public void writeToAllPartitions() {
+        partitions.forEach(partitionId -> produceBatches(partitionId, 1));
+        committers.forEach(SimulatedCommitter::awaitCommit);
+        if (transactions != null) {
+            transactions.awaitWrites();
+        }
+    }
     /** Runs until a new producer's batches are acknowledged. */
     public void produceBatches(PartitionId partitionId, int batchCount) {
         new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(batchCount);

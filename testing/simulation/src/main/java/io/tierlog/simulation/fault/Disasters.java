@@ -12,7 +12,6 @@ import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.check.SurvivalCheck;
 import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.PartitionHistory;
-import io.tierlog.simulation.client.SimulatedCommitter;
 import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
@@ -96,8 +95,7 @@ public final class Disasters {
         faults.stopFaults();
         operator.finishPartitionCreation(workload);
         cluster.waitUntilHealthy();
-        workload.getPartitions().forEach(partitionId -> workload.produceBatches(partitionId, 1));
-        workload.getCommitters().forEach(SimulatedCommitter::awaitCommit);
+        workload.writeToAllPartitions();
         simulation.runFor(UNNOTICED_LOSS_LIMIT);
         prepareDisaster();
         destroyDisks(chooseBrokers(2), broker -> {

@@ -288,6 +288,7 @@ class AuthorizationTest {
                     switch (field.def.name) {
                         case "transactional_id" -> field.def.type.isNullable() ? null : topic.name();
                         case "acks" -> (Object) (short) 1;
+                        case "state_filters", "producer_id_filters" -> new Object[0];
                         case "endpoint_type" -> (Object) (byte) 1;
                         // A topic, a literal pattern, all operations, deny, and SCRAM-SHA-512.
                         case "resource_type", "resource_type_filter", "operation", "permission_type" ->
