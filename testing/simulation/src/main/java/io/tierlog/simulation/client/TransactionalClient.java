@@ -87,7 +87,10 @@ public final class TransactionalClient {
 
     /** Sends one more record of {@code transaction} after {@code delay}, as a stalled connection does. */
     void writeLateRecord(TransactionHistory.Transaction transaction, PartitionId partitionId, Duration delay) {
-        simulation.schedule(delay, prepareAppend(transaction, partitionId)::get);
+        Supplier<CompletableFuture<Long>> append = prepareAppend(transaction, partitionId);
+        simulation.schedule(delay, () -> {
+            var _ = append.get();
+        });
     }
 
     public CompletableFuture<Void> stageOffset(TransactionHistory.Transaction transaction) {

@@ -1,0 +1,39 @@
+# Transactions
+
+Streams with `exactly_once_v2`, Flink's exactly-once sink and every transactional producer failed at their start on 0.1.0.
+
+## The index
+
+`TransactionIndex` is derived from batch headers alone, because the WAL keeps only the headers of a large write. Kafka puts a marker's outcome in
+its record, so the marker repeats it in the base sequence (-1 or -2), which clients ignore. The alternative, a WAL record of its own for each marker,
+would have needed the same change in replication.
+
+A committed transaction is dropped once its marker is below the high watermark, unless it spans a segment boundary. Keeping exactly those makes
+the open transactions known at every boundary, which is what an upload, a rebuild from the remote end offset and the discarding of a damaged segment need.
+
+Dropping aborted transactions from memory after their upload was rejected: after a restore from an older snapshot a segment is uploaded again, and
+its footer would lack them. The index is bounded by evicting whole segments earlier instead.
+
+A footer and a page without transactions keep version 1, so objects do not grow and the repair of an old object reproduces its bytes.
+
+## Markers are checked by the partition
+
+In Kafka a late marker or a late batch can end or begin the wrong transaction, and a transaction whose coordinator has forgotten it hangs. Tierlog can
+also lose the tail of the coordinator's log alone, so pushing markers is not enough.
+
+| Option | Result |
+|---|---|
+| Coordinator epochs, as in Kafka | A retry of one coordinator can still end the next transaction of the same epoch. Rejected |
+| A transaction number in each batch | The header has no free field. Rejected |
+| The leader keeps the number in memory, and asks the coordinator after a leader change | Chosen. The same query ends orphans and serves an operator's abort |
+
+The query needs the coordinator of a producer id, and the log has no transactional id. So a coordinator assigns only ids that are congruent to
+its partition's index.
+
+After a lost tail, a decision is applied only if it is certain to be about the open transaction; otherwise the transaction is aborted. A partial
+commit can be reported, but an aborted record that a reader has seen cannot be taken back.
+
+## Faults found
+
+- The simulator, in 3 of its first 56 seeds with transactions: a request for a broker that had not registered yet ended that broker.
+- `kafka-transactions find-hanging --broker-id` sends DescribeProducers to followers too. The first version answered only on leaders.
