@@ -100,6 +100,14 @@ final class Assignment {
         return partitions.get(partition).replicas().contains(brokers.get(broker).brokerId());
     }
 
+    String getRack(int broker) {
+        return Objects.requireNonNullElse(brokers.get(broker).rack(), "");
+    }
+
+    int getSharedPartitionCount(int broker, int peer) {
+        return sharedPartitionCounts[broker][peer];
+    }
+
     double getWeight(int partition) {
         return weights[partition];
     }

@@ -21,7 +21,7 @@ final class PlacementPlanner {
     static final int EXTENDED_PEER_LIMIT = 16;
 
     /** The difference between two brokers, relative to the mean load, up to which no replica moves between them. */
-    private static final double REPLICA_TOLERANCE = 0.1;
+    static final double REPLICA_TOLERANCE = 0.1;
 
     /** As {@link #REPLICA_TOLERANCE}, for leadership. It is lower because leadership passes only from peer to peer. */
     private static final double LEADER_TOLERANCE = 0.05;
@@ -30,7 +30,7 @@ final class PlacementPlanner {
     private static final double NEW_PEER_COST = 0.02;
 
     /** The share of the difference between two brokers that one move may shift; a move that only swaps them is useless. */
-    private static final double MAX_SHIFTED_SHARE = 0.9;
+    static final double MAX_SHIFTED_SHARE = 0.9;
 
     private final List<BrokerNode> brokers;
     private final int partitionCount;
@@ -113,11 +113,16 @@ final class PlacementPlanner {
         drainBroker(brokerId);
     }
 
-    /** Empties the drained brokers, restores rack diversity, and balances the replicas' and then the leaders' load. */
+    /** Empties the drained brokers, restores replica groups and rack diversity, and balances the replicas' and then the leaders' load. */
     public void rebalanceCluster() {
         assignment
                 .listBrokers(Availability.DRAINED)
                 .forEach(broker -> drainBroker(brokers.get(broker).brokerId()));
+        if (assignment.listBrokers(Availability.UNAVAILABLE).isEmpty()) {
+            GroupPlanner groups = new GroupPlanner(assignment, targets, meanReplicaLoad);
+            groups.groupPartitions(partitionCount);
+            groups.balanceGroups();
+        }
         restoreRackDiversity();
         do {
             reduceBrokerLoads(

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "rebalance",
         description =
-                "Balance the brokers' recent byte rates with few moves, restore rack diversity, and give a new broker its share.")
+                "Balance the brokers' recent byte rates with few moves, restore replica groups and rack diversity, and give a new broker its share.")
 public final class RebalanceCommand extends MoveCommand {
     @Override
     List<Integer> listDrainedBrokers() {

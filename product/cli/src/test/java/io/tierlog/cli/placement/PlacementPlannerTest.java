@@ -110,6 +110,43 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void movesAnUngroupedClusterIntoGroups() {
+        Random random = new Random(1);
+        List<PartitionLoad> partitions = IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(index -> createPartition(
+                        index,
+                        IntStream.of(0, 1 + 3 * random.nextInt(2), 2 + 3 * random.nextInt(2))
+                                .mapToObj(distance -> 1 + (index + distance) % BROKER_COUNT)
+                                .toList(),
+                        random.nextExponential() * 1e6))
+                .toList();
+        PlacementPlanner planner = new PlacementPlanner(brokers, partitions);
+        planner.rebalanceCluster();
+
+        assertPlacementRules(planner, 2);
+        assertThat(computeMaxRatio(planner.describeBrokers(), BrokerLoad::replicaBytesPerSecond))
+                .isLessThan(1.12);
+        assertThat(computeMaxRatio(planner.describeBrokers(), BrokerLoad::leaderBytesPerSecond))
+                .isLessThan(1.2);
+        assertThat(countCopies(partitions, planner)).isLessThan(PARTITION_COUNT * 3 / 2);
+        assertStable(planner);
+    }
+
+    @Test
+    void makesAGroupOfThreeNewBrokers() {
+        List<PartitionLoad> partitions = createBalancedPartitions(1);
+        IntStream.rangeClosed(1, 3)
+                .forEach(index -> brokers.add(createBroker(BROKER_COUNT + index, Availability.AVAILABLE)));
+        PlacementPlanner planner = new PlacementPlanner(brokers, partitions);
+        planner.rebalanceCluster();
+
+        assertThat((double) planner.describeBrokers().getLast().replicaBytesPerSecond())
+                .isGreaterThan(0.85 * TOTAL_BYTES_PER_SECOND / 16);
+        assertPlacementRules(planner, 2);
+        assertStable(planner);
+    }
+
+    @Test
     void givesAReplacementExactlyTheReplicasOfTheBroker() {
         List<PartitionLoad> partitions = createPartitions(1, 0);
         brokers.set(0, createBroker(1, Availability.DRAINED));

@@ -3,6 +3,7 @@ package io.tierlog.metadata.decision;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.ReplicaGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,20 +15,27 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Assigns the replicas of new partitions. The registered brokers form a ring on which racks alternate, and a partition's
- * replicas lie close together on it, which limits each broker's peers. Within that limit the least loaded brokers are
+ * Assigns the replicas of new partitions. A partition stays in its leader's group of {@link ReplicaGroups}. If that is
+ * not possible, its replicas lie close together on a ring of the brokers on which racks alternate. Within these limits
+ * the least loaded brokers are
  * chosen, first by the load of the topic and then by that of the cluster. See {@code journal/replica-placement.md}.
  */
 final class ReplicaPlacer {
     /** The greatest ring distance between two replicas of a partition; a broker has at most twice as many peers. */
     private static final int MAX_PEER_DISTANCE = 5;
 
+    /** A group member is not preferred while it has more replicas than this multiple of the mean, plus one for each member. */
+    private static final double MAX_MEMBER_LOAD_RATIO = 1.02;
+
     private final List<BrokerRegistration> ring;
     private final Map<Integer, Integer> ringIndexesById = new HashMap<>();
+    private final Map<Integer, List<Integer>> groupsByRingIndex = new HashMap<>();
     private final Load topicLoad;
     private final Load clusterLoad;
+    private final int usableBrokerCount;
 
     /** Counts by ring index. */
     private static final class Load {
@@ -74,6 +82,19 @@ final class ReplicaPlacer {
         topicPartitions.forEach(partition -> addPartition(topicLoad, partition));
         currentLoad.forEachCount((placement, count) ->
                 clusterLoad.addReplicas(getRingIndex(placement.leaderId()), getRingIndex(placement.brokerId()), count));
+        List<Integer> usableIndexes = IntStream.range(0, ring.size())
+                .filter(index -> !ring.get(index).drained())
+                .boxed()
+                .toList();
+        usableBrokerCount = usableIndexes.size();
+        List<List<Integer>> groups = ReplicaGroups.formGroups(
+                usableIndexes,
+                index -> Objects.requireNonNullElse(ring.get(index).rack(), ""),
+                (first, second) -> clusterLoad.pairCounts[first][second] + clusterLoad.pairCounts[second][first]);
+        // A single group would share most partitions with the remaining brokers anyway.
+        if (groups.size() > 1) {
+            groups.forEach(group -> group.forEach(member -> groupsByRingIndex.put(member, group)));
+        }
     }
 
     /** Returns {@code replicas} followed by {@code addedCount} others; requires that many other brokers that are not drained. */
@@ -111,8 +132,13 @@ final class ReplicaPlacer {
 
     private int placeFollower(List<Integer> members) {
         int leader = members.getFirst();
+        List<Integer> group = groupsByRingIndex.getOrDefault(leader, List.of());
+        double maxReplicaCount =
+                MAX_MEMBER_LOAD_RATIO * IntStream.of(clusterLoad.replicaCounts).sum() / usableBrokerCount
+                        + ReplicaGroups.GROUP_SIZE;
         int follower = findCheapestBroker(members, index -> new int[] {
             countRackMembers(members, index),
+            group.contains(index) && clusterLoad.replicaCounts[index] < maxReplicaCount ? 0 : 1,
             getExcessDistance(members, index),
             topicLoad.getFollowerCost(leader, index),
             clusterLoad.getFollowerCost(leader, index)
