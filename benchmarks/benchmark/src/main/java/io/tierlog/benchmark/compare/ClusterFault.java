@@ -13,6 +13,12 @@ enum ClusterFault {
     REBUILD,
     /** SIGTERM and a start for every broker in turn, each when every ISR is complete. */
     ROLLING,
+    /** Each synced write takes 50 ms longer. */
+    DISK,
+    /** Each sent packet is delayed by 30 ms. */
+    NETWORK,
+    /** SIGSTOP for 150 ms in every second. */
+    PAUSES,
     /** The store resets every request until the run ends. */
     OUTAGE
 }

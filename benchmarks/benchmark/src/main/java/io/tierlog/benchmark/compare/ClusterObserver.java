@@ -110,6 +110,9 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
             }
         }
         ProcessHandle broker = cluster.getBrokers().get(FAULT_BROKER_ID - 1);
+        if (fault == ClusterFault.DISK || fault == ClusterFault.NETWORK || fault == ClusterFault.PAUSES) {
+            return slowDownBroker(new BrokerSlowdown(workspace, layout.generatorCpus(), broker.pid()));
+        }
         boolean startsAgain = fault == ClusterFault.RESTART || fault == ClusterFault.REBUILD;
         String signal = startsAgain ? "KILL" : fault.name();
         LOG.info("Sending SIG{} to broker {}", signal, FAULT_BROKER_ID);
@@ -161,6 +164,16 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
                     waitForIsrState(admin, true) ? (System.nanoTime() - startNanos) / 1e9 : Double.POSITIVE_INFINITY);
         }
         return metrics;
+    }
+
+    private Map<String, Double> slowDownBroker(BrokerSlowdown slowdown) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        switch (fault) {
+            case DISK -> slowdown.delaySyncs();
+            case NETWORK -> slowdown.delayPackets();
+            default -> slowdown.pauseRepeatedly();
+        }
+        return Map.of("new leaders ms", leaders.waitForNewLeaders(FAULT_BROKER_ID, startNanos));
     }
 
     private LeaderMonitor createLeaderMonitor(int brokerId) {

@@ -78,11 +78,13 @@ public final class ComparisonConfig {
     Path storeDirectory = Path.of("/dev/shm");
 
     int getBrokerCount(Workload workload) {
-        return Objects.requireNonNullElse(brokerCount, workload == Workload.MANY_CLIENTS ? 6 : 3);
+        return Objects.requireNonNullElse(
+                brokerCount, workload == Workload.MANY_CLIENTS || workload == Workload.SLOW_BROKER ? 6 : 3);
     }
 
     ClusterFault getFault(Workload workload) {
         ClusterFault defaultFault = switch (workload) {
+            case SLOW_BROKER -> ClusterFault.PAUSES;
             case FAILOVER -> ClusterFault.KILL;
             case REPLAY_REBUILD, MANY_CLIENTS -> ClusterFault.REBUILD;
             default -> ClusterFault.NONE;

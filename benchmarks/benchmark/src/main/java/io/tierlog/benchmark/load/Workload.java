@@ -16,6 +16,7 @@ public enum Workload {
     DEVICES(ProducerType.GATEWAY, 200, 5000),
     BURST(ProducerType.MIXED, 150, 30_000),
     MANY_CLIENTS(ProducerType.SERVICE, 600, 30_000),
+    SLOW_BROKER(ProducerType.GATEWAY, 400, 60_000),
     SMALL_FLEET(ProducerType.FLEET, 1200, 35_000),
     COMPRESSED(ProducerType.COMPRESSING, 240, 80_000),
     LAGGING_CONSUMER(ProducerType.GATEWAY, 3000, 30_000);
