@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.metadata.CompactionState;
+import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -201,6 +203,43 @@ class CompactionTest {
         assertRecordsAfter(SETTLE_TIME, "a=1", "b=committed", "c=4", "d=committed");
     }
 
+    @Test
+    void stopsAtAHoldThatIsCreatedDuringThePass() {
+        createFixture();
+        fixture.controller.faultInjector = request -> {
+            if (request instanceof ControllerRequest.ReplaceSegments) {
+                fixture.controller.decideRequest(
+                        new ControllerRequest.CreateHold(fixture.topicId, new Hold("case", "1", List.of(1L), 0)));
+            }
+            return TestController.Fault.NONE;
+        };
+        writeSegment("a=1", "a=2", "a=3");
+        assertRecordsAfter(SETTLE_TIME, "a=1", "a=2", "a=3");
+        fixture.controller.faultInjector = _ -> TestController.Fault.NONE;
+        fixture.controller.decideRequest(new ControllerRequest.DeleteHold("case"));
+        writeSegment("b=1");
+        assertRecordsAfter(SETTLE_TIME, "a=3", "b=1");
+    }
+
+    @Test
+    void abortsAnObjectWhoseOffsetsExpireInsideAPageBeforeItsCommit() {
+        createFixture("min.compaction.lag.ms=30000");
+        writeSegment("a=1", "a=2");
+        fixture.simulation.runFor(SETTLE_TIME);
+        IntStream.range(0, 7).forEach(index -> writeSegment(index + "=1"));
+        fixture.controller.faultInjector = request -> {
+            if (request instanceof ControllerRequest.ReplaceSegments) {
+                fixture.controller.decideRequest(new ControllerRequest.AdvanceLogStart(
+                        fixture.getPartitionId(0), fixture.getLeaderEpoch(0), 2, -1));
+            }
+            return TestController.Fault.NONE;
+        };
+        fixture.simulation.runFor(SETTLE_TIME);
+        assertThat(fixture.getRemoteLog(0).pages()).isNotEmpty();
+        assertThat(fixture.getRemoteLog(0).getRetainedStartOffset()).isEqualTo(2);
+        assertThat(getState().replacementCount()).isZero();
+    }
+
     private void createFixture(String... settings) {
         fixture = new TieringFixture(1, 1, "cleanup.policy=compact", "min.cleanable.dirty.ratio=0");
         fixture.alterSettings(settings);
@@ -250,7 +289,7 @@ class CompactionTest {
                 offset < fixture.leader.logs.getFirst().getHighWatermark(); ) {
             ByteBuf batches = fixture.simulation.await(fixture.startRead(0, offset, 4096, "reader"));
             for (ByteBuf batch : TestBatches.splitBatches(batches)) {
-                assertThat(RecordBatches.getBaseOffset(batch, 0)).isEqualTo(offset);
+                assertThat(RecordBatches.getBaseOffset(batch, 0)).isGreaterThanOrEqualTo(offset);
                 offset = RecordBatches.getEndOffset(batch, 0);
                 assertThat(RecordBatches.getLeaderEpoch(batch, 0))
                         .as("the epoch of the batch's last offset")

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.SortedLists;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.RemoteLog;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +57,54 @@ public final class ReplicaReader {
 
     /** Implements {@code PartitionTiering.readBatches} and, with {@code stable}, {@code readStableBatches}. */
     public CompletableFuture<ColdReadResult> readBatches(
+            long offset, long limitOffset, int maxBytes, boolean remoteOnly, boolean stable, String clientKey) {
+        CompletableFuture<ColdReadResult> result = new CompletableFuture<>();
+        readUntilRecords(
+                offset,
+                limitOffset,
+                nextOffset -> readOneSegment(nextOffset, limitOffset, maxBytes, remoteOnly, stable, clientKey),
+                result);
+        return result;
+    }
+
+    /** Continues behind the empty batches at the end of a compacted object, because KafkaJS never advances past them. */
+    private void readUntilRecords(
+            long offset,
+            long limitOffset,
+            LongFunction<CompletableFuture<ColdReadResult>> startRead,
+            CompletableFuture<ColdReadResult> result) {
+        CompletableFuture<ColdReadResult> read = startRead.apply(offset);
+        result.whenComplete((_, _) -> read.cancel(false));
+        // A read succeeds on the event loop.
+        read.whenComplete((batches, error) -> {
+            if (error != null) {
+                result.completeExceptionally(error);
+                return;
+            }
+            long nextOffset = hasRecords(batches.getBatches())
+                    ? limitOffset
+                    : replica.getRemoteLog().skipGaps(RecordBatches.findEndOffset(batches.getBatches()));
+            if (nextOffset < limitOffset) {
+                batches.discardBatches();
+                readUntilRecords(nextOffset, limitOffset, startRead, result);
+            } else if (!result.complete(batches)) {
+                batches.discardBatches();
+            }
+        });
+    }
+
+    private static boolean hasRecords(ByteBuf batches) {
+        for (int index = batches.readerIndex();
+                index < batches.writerIndex();
+                index += RecordBatches.getSizeBytes(batches, index)) {
+            if (RecordBatches.getRecordCount(batches, index) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private CompletableFuture<ColdReadResult> readOneSegment(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, boolean stable, String clientKey) {
         int boundedMaxBytes = Math.min(maxBytes, coldReads.getMaxReadBytes());
         return retryRead(

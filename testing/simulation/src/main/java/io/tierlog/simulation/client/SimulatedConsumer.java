@@ -276,6 +276,10 @@ public final class SimulatedConsumer {
             if (batch.baseOffset() > position) {
                 position = checker.skipGaps(read.partitionId(), position);
             }
+            while (batch.baseOffset() > position
+                    && checker.getCompactionCheck(read.partitionId()).wasRemoved(position, position + 1)) {
+                position = checker.skipGaps(read.partitionId(), position + 1);
+            }
             history.checkCondition(
                     batch.baseOffset() <= position && position <= batch.lastOffset(),
                     "Expected offset=%d, but got a batch of [%d, %d]",

@@ -3,6 +3,7 @@ package io.tierlog.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
@@ -81,6 +82,36 @@ class ClientMatrixTest {
                 .get();
         clients.flushAndEvict(topic);
         assertConsumedRecords(client, topic, storedRecords);
+    }
+
+    /** The first object ends with removed offsets, and its batches have offsets without a record. */
+    @ParameterizedTest
+    @EnumSource
+    void readsACompactedTopic(ClientProgram client) throws Exception {
+        String topic = "compacted";
+        if (!clients.getAdmin().listTopics().names().get().contains(topic)) {
+            createCompactedTopic(topic);
+        }
+        List<PrintedRecord> storedRecords = readTopic(topic);
+
+        assertThat(runClient(client, "consume", Map.of("topic", topic, "count", storedRecords.size()), List.of()))
+                .isEqualTo(storedRecords);
+    }
+
+    private static void createCompactedTopic(String topic) throws Exception {
+        clients.createTopic(new NewTopic(topic, PARTITION_COUNT, (short) 3)
+                .configs(Map.of(
+                        "cleanup.policy", "compact", "segment.bytes", "65536", "min.cleanable.dirty.ratio", "0")));
+        for (String codec : List.of("none", "gzip")) {
+            try (var producer = clients.createProducer(Map.of("compression.type", codec))) {
+                for (int index = 0; index < 2000; index++) {
+                    producer.send(new ProducerRecord<>(
+                            topic, 0, index % 10 == 0 ? codec + index : "truck", (index + ";scan;").repeat(50)));
+                }
+            }
+        }
+        clients.flushTopic(topic);
+        Conditions.waitUntil("the topic is compacted", () -> readTopic(topic).size() == 401);
     }
 
     static Stream<Arguments> listGroupCases() {

@@ -1,0 +1,41 @@
+# Compaction
+
+Kafka Streams, distributed Connect and MirrorMaker 2 did not start on 0.1.0, because each creates compacted topics.
+
+## Where the result lives
+
+Rewriting local segments, as Kafka does, would end the rule that every replica has the same segments. So the leader compacts in the bucket.
+
+| Option | Verdict |
+|---|---|
+| A separate list of compacted objects before the chain | Not built: retention, `verify`, timestamp searches and undelete would each need a third case, and the list has no pages |
+| One record that replaces the whole prefix | Not built: a partition may have 64 open uploads, and a leader change would discard all work |
+| A compacted object is an ordinary entry that replaces consecutive ones | Chosen. The scrubber, retention and `restore` needed no new logic |
+
+An object that is committed inside a page is invisible to the controller, so a late duplicate of its `BeginUpload` would open it again, and the
+leader would abort and delete it. A page that was sealed from older entries would list deleted objects. One counter of replacements refuses both.
+
+## More keys than memory
+
+Kafka rewrites the log once for each table of keys. With 5.2 million keys in a table, 125 million records need 24 rounds, which would write the
+partition about 12 times. One bit for each record (16 MB) lets the rounds only mark, so each object is written once, and one without marks not at all.
+The marks also give the output sizes beforehand, for merging. Reading stays quadratic: 29 GB were downloaded to write 1.2 GB.
+Sorting digests on the local disk would make it linear, but needs 2.5 GB of a disk that may be full; it was not built.
+
+The digest is salted SHA-256, of which 96 bits are compared. A faster unkeyed hash would let a producer delete another key's value.
+
+## Batches
+
+Survivors are merged into batches of 64 KiB, since most of the user's batches hold one record. Removed offsets belong to the following batch.
+The first plan extended the preceding one, which needs no re-encoding; but a consumer's position would then pass the end of that batch's leader epoch,
+and it would report a truncation.
+
+## What the tests found
+
+- KafkaJS 2.2.4 never advanced past a response that held only the empty batch at the end of an object. The Java client and librdkafka do. A read now continues in the next object.
+- 3 of 2,800 seeds left an object in the bucket for ever: retention had passed its offsets inside a page just before its commit. The controller now refuses it.
+- Compaction can enlarge a partition when batches are split, so the simulator's check of `retention.bytes` was wrong to count produced bytes.
+
+## `compression.type`
+
+Batches are converted on the validation workers, never on an event loop. A 1 KB request can expand to 1 MB, so the copies have their own limit of 8 MiB for each loop.
