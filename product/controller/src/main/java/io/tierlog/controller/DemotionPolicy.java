@@ -23,6 +23,9 @@ final class DemotionPolicy {
     /** An outlier's delay is at least this multiple of its peers'. */
     private static final int OUTLIER_RATIO = 4;
 
+    /** The ratio for round trips, which differ more between healthy brokers whose links are saturated. */
+    private static final int NETWORK_OUTLIER_RATIO = 8;
+
     /** A peer counts with its highest delay of this many ticks, so that a disturbance of all brokers has no outlier. */
     private static final int PEER_TICKS = 10;
 
@@ -141,9 +144,10 @@ final class DemotionPolicy {
             if (delayMs < getThresholdMs(cause)) {
                 continue;
             }
+            long ratio = cause == DemotionCause.SLOW_NETWORK ? NETWORK_OUTLIER_RATIO : OUTLIER_RATIO;
             List<Observation> fasterPeers = peers.stream()
                     .filter(peer -> peer.history().recentDelays.stream()
-                            .allMatch(delays -> (long) OUTLIER_RATIO * delays.getDelayMs(cause) <= delayMs))
+                            .allMatch(delays -> ratio * delays.getDelayMs(cause) <= delayMs))
                     .toList();
             if (2 * fasterPeers.size() > peers.size()
                     && (demoted

@@ -18,6 +18,7 @@ class DemotionPolicyTest {
     private final DemotionPolicy policy = new DemotionPolicy();
     private final Map<Integer, BrokerRegistration> brokers = new TreeMap<>();
     private IntToDoubleFunction getTraffic = _ -> 200e6;
+    private int peerRoundTripMs = 2;
 
     @BeforeEach
     void registerBrokers() {
@@ -50,6 +51,12 @@ class DemotionPolicyTest {
     }
 
     @Test
+    void keepsABrokerWhosePeersHaveQueuesToo() {
+        peerRoundTripMs = 5;
+        assertThat(runTicks(100, 1)).isEmpty();
+    }
+
+    @Test
     void keepsABrokerThatCarriesFarMoreThanAnyPeer() {
         getTraffic = brokerId -> brokerId == 1 ? 600e6 : 200e6;
         assertThat(runTicks(100, 1)).isEmpty();
@@ -70,7 +77,7 @@ class DemotionPolicyTest {
         for (int tick = 0; tick < tickCount; tick++) {
             policy.decideChanges(
                             brokers.values(),
-                            id -> new BrokerDelays(1, List.of(slowIds).contains(id) ? 30 : 2, 0),
+                            id -> new BrokerDelays(1, List.of(slowIds).contains(id) ? 30 : peerRoundTripMs, 0),
                             getTraffic)
                     .forEach(change -> brokers.put(
                             change.broker().brokerId(), change.broker().withDemotionCause(change.cause())));

@@ -27,6 +27,9 @@ final class PeerProbe implements ConnectionHandler {
     private static final int REQUEST_TICKS = 5;
     private static final int TIMEOUT_TICKS = 15;
 
+    /** A round trip of at least this is measured again in the next tick, since it may have met a short queue. */
+    private static final int REPEATED_ROUND_TRIP_MS = 10;
+
     private final Network network;
     private final Clock clock;
     private final EventLoop loop;
@@ -89,7 +92,8 @@ final class PeerProbe implements ConnectionHandler {
         if (++connectionTicks >= (isUnreachable() ? TIMEOUT_TICKS : CONNECTION_TICKS)) {
             onClosed();
         }
-        if (tickCount++ % REQUEST_TICKS == 0) {
+        if (tickCount++ % REQUEST_TICKS == 0
+                || (roundTripMs >= REPEATED_ROUND_TRIP_MS && connection != null && requestNanos.isEmpty())) {
             if (connection == null) {
                 connectionTicks = 0;
                 connection = network.connect(
