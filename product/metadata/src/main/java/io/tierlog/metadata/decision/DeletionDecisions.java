@@ -62,7 +62,7 @@ final class DeletionDecisions {
         if (topic.getPolicy().internal() || (entry.getInputs().deletionDelayMs() == 0 && !hasHiddenRecords)) {
             removeRecords(request);
         } else {
-            hideRecords(request, computePurgeTimeMs());
+            hideRecords(request);
         }
     }
 
@@ -82,14 +82,15 @@ final class DeletionDecisions {
         entry.addRecord(new MetadataRecord.LogStartAdvanced(request.partitionId(), offset, request.expiredPageBytes()));
     }
 
-    /** Hides the records below the requested offset until {@code purgeTimeMs} or later. */
-    void hideRecords(AdvanceLogStart request, long purgeTimeMs) {
+    /** Hides the records below the requested offset for the delay, unless they expire routinely before. */
+    void hideRecords(AdvanceLogStart request) {
         RemoteLog log = getRemoteLog(request.partitionId());
         if (request.logStartOffset() <= log.logStartOffset()) {
             return;
         }
         requireNoHold(request);
         long nowMs = entry.getCurrentTimeMs();
+        long purgeTimeMs = computePurgeTimeMs();
         List<HiddenRange> ranges = new ArrayList<>(log.hiddenRanges());
         if (!ranges.isEmpty()
                 && (ranges.size() >= MAX_RANGE_COUNT

@@ -10,7 +10,6 @@ import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
-import io.tierlog.metadata.PreviousRetention;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -280,11 +279,11 @@ public final class EntryBuilder {
                 deletions.deleteRecords(advance);
             }
             case ControllerRequest.ExpireSegments expiry -> {
-                PreviousRetention previous = RetentionCheck.requireExpired(entry, expiry);
-                if (previous == null) {
+                boolean isRoutine = RetentionCheck.requireExpired(entry, expiry);
+                if (isRoutine) {
                     deletions.removeRecords(expiry.advance());
                 } else {
-                    deletions.hideRecords(expiry.advance(), previous.purgeTimeMs());
+                    deletions.hideRecords(expiry.advance());
                 }
             }
             case ControllerRequest.SkipUploads skip -> uploads.skipUploads(skip);

@@ -11,7 +11,6 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a leader's retention decision against the controller's state. Commit times never decrease along a chain and the
@@ -20,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class RetentionCheck {
     private RetentionCheck() {}
 
-    /** Returns the topic's previous retention if that would keep the records, and null for a routine expiry. */
-    static @Nullable PreviousRetention requireExpired(PendingEntry entry, ControllerRequest.ExpireSegments request) {
+    /** Returns whether the expiry is routine: the limits before a recent lowering allow it too. */
+    static boolean requireExpired(PendingEntry entry, ControllerRequest.ExpireSegments request) {
         PartitionId partitionId = request.advance().partitionId();
         RemoteLog log = entry.requireLeaderEpoch(partitionId, request.advance().leaderEpoch())
                 .remoteLog();
         long offset = request.advance().logStartOffset();
         if (offset <= log.logStartOffset()) {
-            return null;
+            return true;
         }
         Topic topic = entry.requireTopic(partitionId.topicId());
         TopicConfig config = topic.config();
@@ -47,7 +46,7 @@ final class RetentionCheck {
                                     retainedBytes));
         }
         PreviousRetention previous = topic.previousRetention();
-        return previous == null || previous.limits().allowsRemoval(ageMs, retainedBytes) ? null : previous;
+        return previous == null || previous.limits().allowsRemoval(ageMs, retainedBytes);
     }
 
     private static long findLastCommitTimeMs(RemoteLog log, ControllerRequest.ExpireSegments request) {

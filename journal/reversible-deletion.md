@@ -1,0 +1,37 @@
+# Reversible deletion, holds and erasure
+
+With 0.1.0, `retention.ms` set too low and corrected 4 s later left 0 of 120,000 records, and a deleted topic left the bucket in 12 s.
+The opposite fault existed too: deleted records were still in the WAL of an idle shard after 32 minutes and a restart.
+
+## Where a pending deletion is stored
+
+| Option | Outcome |
+|---|---|
+| A delay in the deletion queue | Rejected. The chain loses its entries, epochs and gaps, which an undelete would have to rebuild, and local-only records would be skipped |
+| A second, visible start offset above `logStartOffset` | Rejected. Every read path would change, and one omission serves a deleted record |
+| Hidden ranges below `logStartOffset` | Chosen. Only the code that drops data changes: it uses `getRetainedStartOffset` |
+
+Kafka Streams calls DeleteRecords every 30 s, which would be 2,880 ranges per partition and day. Requests within a sixteenth of the delay
+share a range, so a partition has about 17.
+
+A lowered retention is not one request: leaders expire segments one by one. The topic therefore keeps its previous limits for the delay, and
+the controller evaluates each expiry against both. What the previous limits expire too is routine and is removed, with the hidden records
+below it; the rest is hidden. An undelete must restore the limits, or the leader hides the records again at once.
+
+## Deleted topics keep their replicas
+
+Local-only records need a leader that uploads them, and elections if it fails. So a deleted topic stays among the image's topics, under a
+name that no client can use. A second phase that drops the replicas after the upload would free the partition limit. It was not built: an undelete
+would race with brokers that discard logs of the same topic id, and would need a new placement. The cost is that client-facing code must ask for visible topics.
+
+## Erasure
+
+| Option | Outcome |
+|---|---|
+| Erase the WAL after each deletion | Rejected. In a large cluster something expires all the time, and storage does not know what a WAL range holds |
+| Continue in a new sparse file, and delete the old ones | Rejected. Replay would need a record for the jump, and writes into sparse files need file system commits |
+| Overwrite what is still there 30 to 60 s after its checkpoint | Chosen. A busy WAL has reused those files, so it writes nothing. Ranges are read first, so sparse files stay sparse |
+
+The first version had a permanent timer, and failed the test that an idle shard causes no events. Checkpoints now start the timer.
+Cutting every reused segment file after a minute would end the gain of reuse, since a 256 MiB segment takes minutes to fill. Only
+files that are hardly written are cut, and a purge cuts all.
