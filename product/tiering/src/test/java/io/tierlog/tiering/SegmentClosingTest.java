@@ -46,11 +46,11 @@ class SegmentClosingTest {
 
     @Test
     void staggersTheFirstSegmentsOfEqualSize() {
-        TieringFixture fixture = new TieringFixture(1, 40, "segment.bytes=" + (16 << 20));
+        TieringFixture fixture = new TieringFixture(1, 40, "segment.bytes=" + (32 << 20));
         appendToAllPartitions(fixture, 100);
-        appendToAllPartitions(fixture, 7 << 20);
+        appendToAllPartitions(fixture, 15 << 20);
         assertThat(countPartitionsWithClosedSegment(fixture)).isZero();
-        appendToAllPartitions(fixture, 12 << 20);
+        appendToAllPartitions(fixture, 24 << 20);
         assertThat(countPartitionsWithClosedSegment(fixture)).isBetween(10L, 30L);
     }
 

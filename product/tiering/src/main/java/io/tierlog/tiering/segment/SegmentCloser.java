@@ -32,7 +32,7 @@ public final class SegmentCloser {
     private static final double STAGGER_FRACTION = 0.5;
 
     /** Smaller segments upload too quickly to delay live traffic, even if all close together. */
-    private static final long MIN_STAGGERED_SEGMENT_BYTES = 8 << 20;
+    private static final long MIN_STAGGERED_SEGMENT_BYTES = 32 << 20;
 
     /** A shorter {@code segment.ms} is applied exactly. */
     private static final long MIN_STAGGERED_SEGMENT_MS = 120_000;
