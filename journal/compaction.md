@@ -36,6 +36,9 @@ and it would report a truncation.
 - 3 of 2,800 seeds left an object in the bucket for ever: retention had passed its offsets inside a page just before its commit. The controller now refuses it.
 - Compaction can enlarge a partition when batches are split, so the simulator's check of `retention.bytes` was wrong to count produced bytes.
 
+Three defects were planted in `KeyWindow`: a record that supersedes itself, tombstones removed at once, and earlier segments left unmarked.
+The simulator reported them at seeds 12, 12 and 6.
+
 ## `compression.type`
 
 Batches are converted on the validation workers, never on an event loop. A 1 KB request can expand to 1 MB, so the copies have their own limit of 8 MiB for each loop.

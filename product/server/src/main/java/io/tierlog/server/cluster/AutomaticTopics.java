@@ -43,10 +43,13 @@ final class AutomaticTopics {
             EventLoop loop = metadata.getEventLoop();
             var creation = new ControllerRequest.CreateTopic(
                     name, USE_DEFAULT, USE_DEFAULT, List.of(), new TreeMap<>(), false);
-            loop.handleCompletion(metadata.callController(creation), _ -> pendingNames.remove(name), failure -> {
-                LOG.info("topic={} was not created automatically: {}", name, failure.getMessage());
-                loop.schedule(Duration.ofSeconds(5), () -> pendingNames.remove(name));
-            });
+            loop.handleCompletion(
+                    metadata.callController(creation.withRequester(context.getRequester())),
+                    _ -> pendingNames.remove(name),
+                    failure -> {
+                        LOG.info("topic={} was not created automatically: {}", name, failure.getMessage());
+                        loop.schedule(Duration.ofSeconds(5), () -> pendingNames.remove(name));
+                    });
         }
     }
 }
