@@ -7,14 +7,20 @@ import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LogStore;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Passes the batches for one shard to their partitions in arrival order, and holds them back while the log store is
- * full. The callers bound its size. Owned by the shard's event loop.
+ * Passes the batches for one shard to their partitions, those of each partition in arrival order. When the log store is
+ * nearly full, the partitions with the most traffic wait first, so that the remaining space serves the others and this
+ * shard's followers. The callers bound its size. Owned by the shard's event loop.
  */
 public final class AppendQueue {
+    /** What a partition may append to a nearly full log store in one tick. */
+    private static final int ALLOWANCE_BYTES = 64 << 10;
+
     /** Finds the writers of one shard. */
     public interface WriterLookup {
         /** Returns the writer of a partition in {@code leaderEpoch} (-1: any), or throws the error for the producer. */
@@ -28,6 +34,13 @@ public final class AppendQueue {
     private final LongAdder appendedBytes;
     private final LongAdder appendedRecords;
     private final TickQueue ticks = new TickQueue();
+
+    /** The bytes that arrived at a nearly full log store. A partition with a deferred batch exceeds the allowance. */
+    private final Map<PartitionId, Long> chargedBytes = new HashMap<>();
+
+    /** Allowances are renewed only while the deferred batches advance too, so that neither side starves. */
+    private boolean hasDeferredProgress;
+
     private long uncommittedBytes;
     private boolean waitingForSpace;
 
@@ -42,13 +55,28 @@ public final class AppendQueue {
     }
 
     void submitOperation(AppendOperation operation) {
-        if (deferredOperations.isEmpty()
-                && logStore.hasAppendCapacity(operation.getBatch().readableBytes())) {
+        if ((deferredOperations.isEmpty() && hasCapacityWithReserve(operation)) || chargeAllowance(operation)) {
             executeOperation(operation);
         } else {
+            exhaustAllowance(operation);
             deferredOperations.add(operation);
             waitForSpace();
         }
+    }
+
+    private boolean hasCapacityWithReserve(AppendOperation operation) {
+        return logStore.hasAppendCapacity(operation.getBatch().readableBytes() + logStore.getAppendLimitBytes() / 4);
+    }
+
+    /** Returns whether {@code operation} may use the reserve, ahead of the deferred batches of other partitions. */
+    private boolean chargeAllowance(AppendOperation operation) {
+        int sizeBytes = operation.getBatch().readableBytes();
+        return chargedBytes.merge(operation.getPartitionId(), (long) sizeBytes, Long::sum) <= ALLOWANCE_BYTES
+                && logStore.hasAppendCapacity(sizeBytes);
+    }
+
+    private void exhaustAllowance(AppendOperation operation) {
+        chargedBytes.put(operation.getPartitionId(), ALLOWANCE_BYTES + 1L);
     }
 
     DiskBudget getDiskBudget() {
@@ -73,6 +101,11 @@ public final class AppendQueue {
 
     public void onTick() {
         AppendOperation.expireOperations(deferredOperations);
+        if (hasDeferredProgress || deferredOperations.isEmpty()) {
+            hasDeferredProgress = false;
+            chargedBytes.clear();
+            deferredOperations.forEach(this::exhaustAllowance);
+        }
         ticks.runTasks();
     }
 
@@ -84,9 +117,8 @@ public final class AppendQueue {
     }
 
     private void executeDeferredOperations() {
-        while (!deferredOperations.isEmpty()
-                && logStore.hasAppendCapacity(
-                        deferredOperations.getFirst().getBatch().readableBytes())) {
+        while (!deferredOperations.isEmpty() && hasCapacityWithReserve(deferredOperations.getFirst())) {
+            hasDeferredProgress = true;
             executeOperation(deferredOperations.removeFirst());
         }
         waitingForSpace = false;

@@ -3,7 +3,9 @@ package io.tierlog.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.common.config.NodeConfig;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,12 +89,26 @@ public final class JvmOptions {
 
     private List<String> combineOptions(String... memoryOptions) {
         List<String> options = new ArrayList<>(COMMON_OPTIONS);
+
+        if (hasTransparentHugePages()) {
+            // A collection that copies into untouched 4 KiB pages takes several times as long on a virtual machine.
+            options.add("-XX:+UseTransparentHugePages");
+        }
         options.addAll(List.of(memoryOptions));
         Pattern.compile("\\s+")
                 .splitAsStream(environment.getOrDefault(EXTRA_OPTIONS_VARIABLE, ""))
                 .filter(option -> !option.isEmpty())
                 .forEach(options::add);
         return options;
+    }
+
+    private static boolean hasTransparentHugePages() {
+        try {
+            return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+                    .contains("[never]");
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Reads the arguments without the command line parser and the logger, which would delay each start by 0.3 s. */

@@ -2,7 +2,6 @@ package io.tierlog.replication.follower;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.util.collection.IntObjectHashMap;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
@@ -15,12 +14,12 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.FrameCompressor;
+import io.tierlog.replication.protocol.HandleMap;
 import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.PullProtocol;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LogStore;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +47,7 @@ final class FollowerStream implements ConnectionHandler {
     private final LongSupplier connectionNumbers;
     private final Endpoint address;
     private final int leaderShardIndex;
-    private final IntObjectHashMap<PartitionFollower> followers = new IntObjectHashMap<>();
+    private final HandleMap<PartitionFollower> followers = new HandleMap<>();
     private final ArrayDeque<ByteBuf> receivedFrames = new ArrayDeque<>();
     private @Nullable Connection connection;
     private @Nullable ByteBuf frame;
@@ -175,7 +174,7 @@ final class FollowerStream implements ConnectionHandler {
         receivedFrames.forEach(ByteBuf::release);
         receivedFrames.clear();
         currentFrameBytes = 0;
-        List<PartitionFollower> disconnected = new ArrayList<>(followers.values());
+        List<PartitionFollower> disconnected = followers.copyValues();
         followers.clear();
         disconnected.forEach(PartitionFollower::onDisconnected);
     }

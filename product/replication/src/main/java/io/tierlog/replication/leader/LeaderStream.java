@@ -1,7 +1,6 @@
 package io.tierlog.replication.leader;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.util.collection.IntObjectHashMap;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
@@ -12,11 +11,11 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.FrameCompressor;
+import io.tierlog.replication.protocol.HandleMap;
 import io.tierlog.replication.protocol.PullProtocol;
 import io.tierlog.replication.protocol.RangeReader;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,7 +66,7 @@ final class LeaderStream implements ConnectionHandler {
     private final Owner owner;
     private final Connection connection;
     private final CatchUpPacer catchUpPacer;
-    private final IntObjectHashMap<Subscription> subscriptions = new IntObjectHashMap<>();
+    private final HandleMap<Subscription> subscriptions = new HandleMap<>();
     private final Map<PartitionId, PendingSubscription> pendingSubscriptions = new HashMap<>();
     private final Map<Integer, PartitionId> pendingPartitionsByHandle = new HashMap<>();
     private final ArrayDeque<Subscription> entryQueue = new ArrayDeque<>();
@@ -365,7 +364,7 @@ final class LeaderStream implements ConnectionHandler {
     private void handleSubscribe(ByteBuf received) throws CorruptDataException {
         int handle = received.readInt();
         PartitionId partitionId = IdCodec.readPartitionId(received);
-        if (subscriptions.containsKey(handle)
+        if (subscriptions.get(handle) != null
                 || pendingSubscriptions.containsKey(partitionId)
                 || pendingSubscriptions.size() >= MAX_SUBSCRIPTIONS) {
             throw new CorruptDataException(
@@ -404,7 +403,7 @@ final class LeaderStream implements ConnectionHandler {
         closed = true;
         connection.close();
         owner.onStreamClosed();
-        new ArrayList<>(subscriptions.values()).forEach(subscription -> subscription.endSubscription(true));
+        subscriptions.copyValues().forEach(subscription -> subscription.endSubscription(true));
         if (frame != null) {
             frame.release();
             frame = null;

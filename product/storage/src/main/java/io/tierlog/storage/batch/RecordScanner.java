@@ -184,7 +184,7 @@ final class RecordScanner {
             }
             case ZSTD -> {
                 maxRecordBytes = Math.min(maxRecordBytes, ZstdFrame.checkFrame(frame));
-                yield openDecoder(codec);
+                yield new ZstdDecoder(frame.readerIndex(0));
             }
             case NONE -> throw new IllegalArgumentException("codec=none has no frame");
         };

@@ -12,6 +12,7 @@ import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.storage.LogTransactions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,9 @@ public final class TransactionIndex implements LogTransactions {
 
     @Override
     public List<OpenTransaction> listOpenTransactions(long offset) {
+        if (getEntryCount() == 0) {
+            return List.of();
+        }
         return Stream.concat(
                         listCompletions(new OffsetRange(offset, offset)).stream()
                                 .map(Completion::transaction),
@@ -139,12 +143,14 @@ public final class TransactionIndex implements LogTransactions {
     /** Writes the input of {@link #readFrom}. */
     public void writeTo(ByteBuf output) {
         output.writeInt(retained.size() + uncommitted.size());
-        Stream.concat(retained.stream(), uncommitted.stream()).forEachOrdered(completion -> {
-            completion.transaction().writeTo(output);
-            output.writeLong(completion.markerOffset())
-                    .writeBoolean(completion.aborted())
-                    .writeBoolean(completion.spansSegments());
-        });
+        for (Collection<Completion> completions : List.of(retained, uncommitted)) {
+            for (Completion completion : completions) {
+                completion.transaction().writeTo(output);
+                output.writeLong(completion.markerOffset())
+                        .writeBoolean(completion.aborted())
+                        .writeBoolean(completion.spansSegments());
+            }
+        }
         OpenTransaction.writeList(output, listOpenTransactions(Long.MAX_VALUE));
     }
 

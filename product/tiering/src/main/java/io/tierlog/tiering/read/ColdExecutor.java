@@ -24,6 +24,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>Thread priority does not cover the disk or the sockets. So the delivery rate also adapts to the
  * queueing delay of the shards' event loops: it falls while they are late, down to a floor that keeps replays going.
+ * Local segments serve the consumers that lag behind live traffic, so their reads have their own threads and go first.
  */
 final class ColdExecutor {
     private static final double MIN_BYTES_PER_SECOND = 128e6;
@@ -32,8 +33,8 @@ final class ColdExecutor {
     private static final long MAX_SHARD_DELAY_NANOS = Duration.ofMillis(5).toNanos();
     private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
 
-    /** A client's deliveries queue apart, so that they do not wait behind the decoding of its own read-ahead. */
-    private record Owner(String clientKey, boolean delivery) {}
+    /** The part of the delivery rate that local reads can take from remote ones. */
+    private static final double LOCAL_PRIORITY_FRACTION = 0.75;
 
     private final Clock clock;
     private final int maxRangeBytes;
@@ -42,10 +43,13 @@ final class ColdExecutor {
     private final Worker worker;
     private final FairBudget.Share threadShare;
     private final FairBudget.Share loopShare;
+    private final Worker localWorker;
+    private final FairBudget.Share localShare;
     private final List<EventLoop> shardLoops = new ArrayList<>();
     private volatile double bytesPerSecond = MAX_BYTES_PER_SECOND;
     private DecayingRate deliveryRate;
-    private long deliveredUntilNanos;
+    private long remoteDueNanos;
+    private long localDueNanos;
     private long nextProbeNanos;
     private int pendingProbeCount;
     private boolean shardWasLate;
@@ -65,17 +69,22 @@ final class ColdExecutor {
         int threadCount = Math.clamp(threads.getProcessorCount(), 2, 8);
         this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
         long capacityBytes = (long) threadCount * maxRangeBytes;
-        FairBudget queue = new FairBudget(capacityBytes + maxRangeBytes);
+        FairBudget queue = new FairBudget(2 * capacityBytes + maxRangeBytes);
+        // These threads mostly wait for the disk.
+        this.localWorker = threads.createWorker("local-read", 2 * threadCount, Threads.Priority.BACKGROUND);
+        this.localShare = queue.addShare(capacityBytes, capacityBytes);
         this.threadShare = queue.addShare(capacityBytes, capacityBytes);
         this.loopShare = queue.addShare(maxRangeBytes, maxRangeBytes);
-        this.deliveredUntilNanos = clock.getMonotonicNanos();
-        this.deliveryRate = new DecayingRate(0, deliveredUntilNanos);
-        this.nextProbeNanos = deliveredUntilNanos;
+        long nowNanos = clock.getMonotonicNanos();
+        this.remoteDueNanos = nowNanos;
+        this.localDueNanos = nowNanos;
+        this.deliveryRate = new DecayingRate(0, nowNanos);
+        this.nextProbeNanos = nowNanos;
 
         metrics.registerGauge(
                 "tiering_cold_tasks_waiting",
                 "Steps of cold reads that wait for a thread.",
-                () -> threadShare.getWaitingCount() + loopShare.getWaitingCount());
+                () -> threadShare.getWaitingCount() + loopShare.getWaitingCount() + localShare.getWaitingCount());
         metrics.registerGauge(
                 "tiering_cold_limit_bytes_per_second", "The adaptive limit of cold reads.", () -> bytesPerSecond);
     }
@@ -86,12 +95,16 @@ final class ColdExecutor {
 
     /** Runs a task that processes about {@code sizeBytes}. */
     <T> CompletableFuture<T> runTask(String clientKey, long sizeBytes, Callable<T> task) {
-        return runTask(new Owner(clientKey, false), sizeBytes, task, _ -> 0);
+        return runTask(threadShare.acquirePermit(clientKey, computeWeight(sizeBytes)), worker, task, _ -> 0);
     }
 
-    /** Runs a task whose batches count against the delivery rate. */
-    CompletableFuture<ByteBuf> runDelivery(String clientKey, long sizeBytes, Callable<ByteBuf> task) {
-        return runTask(new Owner(clientKey, true), sizeBytes, task, ByteBuf::readableBytes);
+    /** Runs a read of a local segment, whose batches count against the delivery rate. */
+    CompletableFuture<ByteBuf> runLocalDelivery(String clientKey, long sizeBytes, Callable<ByteBuf> task) {
+        return runTask(
+                localShare.acquirePermit(clientKey, computeWeight(sizeBytes)),
+                localWorker,
+                task,
+                ByteBuf::readableBytes);
     }
 
     /**
@@ -103,7 +116,7 @@ final class ColdExecutor {
                 .acquirePermit(clientKey, computeWeight(sizeBytes))
                 .thenCompose(permit -> Futures.startOn(loop, () -> CompletableFuture.completedFuture(copy.get()))
                         .whenComplete((batches, error) ->
-                                releaseAfterDelivery(permit, error == null ? batches.readableBytes() : 0)));
+                                releaseAfterDelivery(permit, 0, error == null ? batches.readableBytes() : 0)));
     }
 
     private long computeWeight(long sizeBytes) {
@@ -112,35 +125,43 @@ final class ColdExecutor {
     }
 
     private <T> CompletableFuture<T> runTask(
-            Owner owner, long sizeBytes, Callable<T> task, ToLongFunction<T> getDeliveredBytes) {
+            CompletableFuture<FairBudget.Permit> admission,
+            Worker taskWorker,
+            Callable<T> task,
+            ToLongFunction<T> getLocalBytes) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        threadShare
-                .acquirePermit(owner, computeWeight(sizeBytes))
-                .thenAccept(permit -> loop.handleCompletion(
-                        worker.submit(task),
-                        value -> {
-                            releaseAfterDelivery(permit, getDeliveredBytes.applyAsLong(value));
-                            result.complete(value);
-                        },
-                        error -> {
-                            permit.release();
-                            result.completeExceptionally(error);
-                        }));
+        admission.thenAccept(permit -> loop.handleCompletion(
+                taskWorker.submit(task),
+                value -> {
+                    releaseAfterDelivery(permit, getLocalBytes.applyAsLong(value), 0);
+                    result.complete(value);
+                },
+                error -> {
+                    permit.release();
+                    result.completeExceptionally(error);
+                }));
         return result;
     }
 
     /** Holds the permit until the rate limit covers the delivery, so that the waiting happens in the fair queue. */
-    private void releaseAfterDelivery(FairBudget.Permit permit, long deliveredBytes) {
+    private void releaseAfterDelivery(FairBudget.Permit permit, long localBytes, long remoteBytes) {
+        long deliveredBytes = localBytes + remoteBytes;
         long nowNanos = clock.getMonotonicNanos();
         deliveryRate = deliveryRate.addBytes(deliveredBytes, nowNanos);
         probeShards(nowNanos);
-        long delayNanos = Math.max(0, deliveredUntilNanos - nowNanos) + (long) (deliveredBytes * 1e9 / bytesPerSecond);
-        deliveredUntilNanos = nowNanos + delayNanos;
+        localDueNanos = computeDueNanos(localDueNanos, nowNanos, (double) localBytes);
+        remoteDueNanos = computeDueNanos(remoteDueNanos, nowNanos, remoteBytes + LOCAL_PRIORITY_FRACTION * localBytes);
+        long delayNanos = (localBytes > 0 ? localDueNanos : remoteDueNanos) - nowNanos;
         if (deliveredBytes > 0 && delayNanos > BURST_NANOS) {
             loop.schedule(delayNanos - BURST_NANOS, permit::release);
         } else {
             permit.release();
         }
+    }
+
+    /** Returns when the rate limit covers {@code sizeBytes} after the deliveries that it covers at {@code dueNanos}. */
+    private long computeDueNanos(long dueNanos, long nowNanos, double sizeBytes) {
+        return nowNanos + Math.max(0, dueNanos - nowNanos) + (long) (sizeBytes * 1e9 / bytesPerSecond);
     }
 
     private void probeShards(long nowNanos) {

@@ -130,7 +130,7 @@ public final class ColdReads {
     }
 
     CompletableFuture<ByteBuf> readLocalBatches(String clientKey, int maxBytes, Callable<ByteBuf> read) {
-        return Futures.startOn(loop, () -> executor.runDelivery(clientKey, maxBytes, read))
+        return Futures.startOn(loop, () -> executor.runLocalDelivery(clientKey, maxBytes, read))
                 .thenApply(batches -> {
                     localReadBytes.add(batches.readableBytes());
                     return batches;

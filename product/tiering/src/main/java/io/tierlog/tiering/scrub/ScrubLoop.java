@@ -1,6 +1,7 @@
 package io.tierlog.tiering.scrub;
 
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Slices;
 import io.tierlog.tiering.health.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,7 +52,11 @@ final class ScrubLoop {
     }
 
     private void startNextCheck() {
-        while (!remainingReplicas.isEmpty()) {
+        for (int visitedCount = 0; !remainingReplicas.isEmpty(); visitedCount++) {
+            if (visitedCount == Slices.SLICE_LENGTH) {
+                loop.execute(this::startNextCheck);
+                return;
+            }
             ScrubbedReplica replica = remainingReplicas.remove();
             CompletableFuture<?> result =
                     replica.isClosed() || isSuspended.getAsBoolean() ? null : check.startCheck(replica.getScrubber());
