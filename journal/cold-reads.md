@@ -50,4 +50,4 @@ Sharing by user and client id first made the wide-fetch scenario of `ReadScenari
 machine. One of its clients reconnects for each fetch, and then waited behind the results of its own closed connections. A read now passes to
 the client's next connection. The scenario took 32 s in one run, and the leader read 0.48 GB from the cache instead of 1.45 GB.
 
-The replay rate was not measured again for this change.
+The replay rate was [measured later](bursts-and-overload.md#replay-against-010).

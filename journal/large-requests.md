@@ -32,7 +32,20 @@ The figures are single runs on 32 CPUs with a load average of about 55, so they 
 - **Opening 3,700 replicas on each shard in one task** delayed writes by 1.0 to 1.9 s. A broker now opens 256 every 10 ms, and any other
   at its first request.
 
+## Profiles on 8 CPUs
+
+On one virtual machine, 18 of 194 cases exceeded 100 ms; after these changes together, and with more request types, 12 of 227. One run each.
+
+- **The first touch of memory pages** took most samples while a shard received a 63 MB frame, and is the suspected cause of collections of up to 219 ms. The heap and
+  the C library's allocations now use huge pages. The delay by 63 MB for 29,900 partitions fell from 138 to 59 ms.
+- **Removing subscriptions took quadratic time**, 39 of 57 samples in a stall of 285 ms: consecutive handles form one probe sequence. `HandleMap` mixes them.
+- A checkpoint built several streams for each empty transaction index, and the scrubber visited all replicas in one task: stalls of 60 to 160 ms.
+- Small writes waited behind a large one at a [full tail cache](bursts-and-overload.md#a-nearly-full-tail-cache).
+
 ## Not solved
+
+DeleteTopics of 29,900 topics delays others by 4.5 to 4.9 s at the end of a full run, but by 149 ms if only Produce and Fetch precede it. So state from other requests, perhaps committed
+offsets or a subscription, causes it; it was not profiled. A wide Fetch still evaluates and encodes all its partitions in one task.
 
 `ListOffsetsRequest` finds duplicates with a `HashSet` of keys that are not comparable, so names that were chosen to collide still take
 quadratic time, on the background loop.
