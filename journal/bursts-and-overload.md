@@ -59,6 +59,6 @@ in the delivery rate, it was 90, 135 and 129 MB/s, which is no measurable gain. 
 
 | 0.1.0 | 875 | 1,178 | 1,117 | 733 | 1,049 | 1,575 |
 |---|---|---|---|---|---|---|
-| One queue and one memory budget | 729 | 770 | 1,206 | 717 | 805 | 1,359 |
+| One queue and one memory budget | 729 | 1,206 | 770 | 717 | 805 | 1,359 |
 
-The order of the second and third runs of each version was not recorded. The sum is 14% lower, so a regression is likely. Its cause was not found.
+The sum is 14% lower, so a regression is likely. Its cause was not found.

@@ -37,7 +37,7 @@ The figures are single runs on 32 CPUs with a load average of about 55, so they 
 On one virtual machine, 18 of 194 cases exceeded 100 ms; after these changes together, and with more request types, 12 of 227. One run each.
 
 - **The first touch of memory pages** took most samples while a shard received a 63 MB frame, and is the suspected cause of collections of up to 219 ms. The heap and
-  the C library's allocations now use huge pages. The delay by 63 MB for 29,900 partitions fell from 138 to 59 ms.
+  the C library's allocations now use huge pages. The delay by 63 MB for 29,900 partitions fell from 138 to 59 ms, but was 118 ms in a second run, so the gain is not established.
 - **Removing subscriptions took quadratic time**, 39 of 57 samples in a stall of 285 ms: consecutive handles form one probe sequence. `HandleMap` mixes them.
 - A checkpoint built several streams for each empty transaction index, and the scrubber visited all replicas in one task: stalls of 60 to 160 ms.
 - Small writes waited behind a large one at a [full tail cache](bursts-and-overload.md#a-nearly-full-tail-cache).
