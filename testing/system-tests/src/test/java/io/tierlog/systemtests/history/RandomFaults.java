@@ -44,6 +44,7 @@ final class RandomFaults {
         KILL_ALL_NODES,
         STOP_BROKER,
         PAUSE_BROKER,
+        SLOW_BROKER_AND_KILL,
         PAUSE_CONTROLLER,
         PAUSE_QUORUM_AND_BROKER,
         ERASE_BROKER,
@@ -127,6 +128,7 @@ final class RandomFaults {
                 target.startNodes(broker);
             }
             case PAUSE_BROKER -> pauseAndResume(broker);
+            case SLOW_BROKER_AND_KILL -> slowDownAndKill(broker, brokers.get(1));
             case PAUSE_CONTROLLER -> pauseAndResume(controller);
             case PAUSE_QUORUM_AND_BROKER -> pauseAndResume(broker, controller, controllers.get(1));
             case ERASE_BROKER -> eraseAndRestart(broker);
@@ -175,6 +177,19 @@ final class RandomFaults {
         cluster.killNodes(nodes);
         Thread.sleep(random.nextLong(1500));
         target.startNodes(nodes);
+    }
+
+    /** Pauses {@code slowBroker} often enough for a demotion. The ISRs then need it again, and its restart ends the demotion. */
+    private void slowDownAndKill(NodeName slowBroker, NodeName otherBroker) throws Exception {
+        target.waitForRecovery();
+        for (int count = 0; count < 10; count++) {
+            cluster.pauseNodes(slowBroker);
+            Thread.sleep(200);
+            cluster.resumeNodes(slowBroker);
+            Thread.sleep(300);
+        }
+        killAndRestart(otherBroker);
+        killAndRestart(slowBroker);
     }
 
     private void pauseAndResume(NodeName... nodes) throws Exception {
