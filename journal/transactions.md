@@ -37,3 +37,11 @@ commit can be reported, but an aborted record that a reader has seen cannot be t
 
 - The simulator, in 3 of its first 56 seeds with transactions: a request for a broker that had not registered yet ended that broker.
 - `kafka-transactions find-hanging --broker-id` sends DescribeProducers to followers too. The first version answered only on leaders.
+- Open: in one run of `TransactionalClientsTest`, librdkafka began a transaction 1 s after a broker was killed, and neither ended it nor failed
+  within 120 s. The coordinator aborted it on time. The client's log was not kept, so the cause is unknown; the test now prints that log.
+
+## Speed
+
+The goal was twice Kafka's rate and half its commit p99; the figures are in `docs/performance.md`. The rate is 4.5 times Kafka's with 32 producers and
+12 times with 256. The commit p99 is missed: it is 13 to 15% above Kafka's, at those higher rates. A commit is one replicated write in both systems, and
+Tierlog's is synced. It was not profiled. Not tried: more than one coordinator entry in flight, and a comparison at equal rates.

@@ -130,9 +130,15 @@ class TransactionalClientsTest {
     private static void waitForProgress(List<Job> jobs) throws Exception {
         for (Job job : jobs) {
             int previousCount = job.reader().readToEnd().size();
-            Conditions.waitUntil(
-                    job.topic() + " has committed more records",
-                    () -> !job.process().isAlive() || job.reader().readToEnd().size() > previousCount + 30);
+            try {
+                Conditions.waitUntil(
+                        job.topic() + " has committed more records",
+                        () -> !job.process().isAlive()
+                                || job.reader().readToEnd().size() > previousCount + 30);
+            } catch (AssertionError timeout) {
+                throw new AssertionError(
+                        timeout.getMessage() + "; its log:\n" + Files.readString(job.errorLog()), timeout);
+            }
             assertThat(job.process().isAlive())
                     .as(Files.readString(job.errorLog()))
                     .isTrue();
