@@ -174,5 +174,5 @@ The first 3,200 seeds had passed but one. Of 100,000 on commit bfbf405, 71 faile
 | `quarantine/` fills a small volume, so the broker rejoins only after the operator deletes it | 7 seeds, such as 34382 | **Not fixed** |
 | The only surviving replica has a damaged, uploaded segment, and its followers never rebuild | 62719 | **Not fixed** |
 | A reassignment removed the last intact copy while the other disks were being destroyed | 77571 | **Not fixed** |
-| A retry across a recovery's gap was stored twice; the cause is unknown | 5260 | **Not fixed** |
+| A retry across a recovery's gap was stored twice: DeleteRecords had removed the only object with its producer state | 5260 | **Not fixed** |
 | Checker: the incident itself erases the disk that holds a retained copy | 77988 | **Not fixed** |
