@@ -125,7 +125,7 @@ class ConsumerProtocolTest {
 
     /** Each expression is close to the limit, and has a long chain of transitions that consume no character. */
     @ParameterizedTest
-    @ValueSource(strings = {"((a?){100}){6}", "(?:(?:a?){100}){12}", "(a{0,1000})?", "(?:(?:^){100}){24}a"})
+    @ValueSource(strings = {"((a?){100}){3}", "(?:(?:a?){100}){6}", "(a{0,600})?", "(?:(?:^){100}){12}a"})
     void matchesDeepestAcceptedExpressionOnHalfOfDefaultStack(String regex) throws Exception {
         broker.setTopic("a", 1);
         Member member = new Member(null);

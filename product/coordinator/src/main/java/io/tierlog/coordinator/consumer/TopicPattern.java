@@ -11,7 +11,7 @@ public final class TopicPattern {
     private static final int INSTRUCTION_BYTES = 256;
 
     /** The matcher recurses once for each instruction that consumes no character, and its time grows with their number. */
-    private static final int MAX_INSTRUCTION_COUNT = 2500;
+    private static final int MAX_INSTRUCTION_COUNT = 1250;
 
     /** RE2/J expands counted repetitions without a limit, so that nested ones could exhaust the heap. */
     private static final long MAX_EXPANDED_LENGTH = 100_000;

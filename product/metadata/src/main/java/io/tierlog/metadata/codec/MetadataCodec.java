@@ -1,6 +1,7 @@
 package io.tierlog.metadata.codec;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -97,10 +98,22 @@ public final class MetadataCodec {
         }
     }
 
+    /** Jackson loops forever on an unknown field that contains Smile's end marker. */
+    private static void requireCompleteValue(byte[] payload) throws IOException {
+        try (JsonParser parser = MAPPER.createParser(payload)) {
+            do {
+                if (parser.nextToken() == null) {
+                    throw new IOException("the value is incomplete");
+                }
+            } while (!parser.getParsingContext().inRoot());
+        }
+    }
+
     public static <T> T decodeValue(byte[] bytes, Class<T> type) {
         try {
-            T value =
-                    MAPPER.readValue(FORMAT.decode(bytes, type.getSimpleName()).payload(), type);
+            byte[] payload = FORMAT.decode(bytes, type.getSimpleName()).payload();
+            requireCompleteValue(payload);
+            T value = MAPPER.readValue(payload, type);
             if (value == null) {
                 throw new IOException("the value is null");
             }

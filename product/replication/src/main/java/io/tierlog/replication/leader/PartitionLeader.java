@@ -157,6 +157,19 @@ public final class PartitionLeader implements Leadership {
         }
     }
 
+    /** A follower that withdraws from the ISR truncates its log, so the progress that it reported before must not admit it again. */
+    private void revokeRemovedFollowers(PartitionState newState) {
+        for (FollowerProgress follower : commitState.getFollowers()) {
+            FollowerLink link = follower.getLink();
+            if (link != null
+                    && commitState.isMember(follower)
+                    && !follower.isRejoinDelayed()
+                    && !newState.isr().contains(follower.getBrokerId())) {
+                link.revokeSubscription();
+            }
+        }
+    }
+
     /** Appends a validated batch, for which the log store has capacity, and offers it to the followers. */
     public void appendBatch(ByteBuf batch) {
         log.appendAsLeader(batch);
@@ -254,6 +267,7 @@ public final class PartitionLeader implements Leadership {
         FollowerProgress[] previousFollowers = commitState.getFollowers();
         boolean stateChanged =
                 partition.state().partitionEpoch() != commitState.getState().partitionEpoch();
+        revokeRemovedFollowers(partition.state());
         commitState.updateMetadata(
                 partition.state(), partition.state().getEffectiveMinIsrSize(topic.config()), remoteEndOffset);
         for (FollowerProgress follower : previousFollowers) {
