@@ -82,7 +82,7 @@ class KafkaToolsTest {
         assertThat(runTool(CONFIGS, "--describe --all --broker 2")).contains("node.id=2", "min.insync.replicas=2");
         assertThat(runTool(CONFIGS, "--describe --entity-type brokers --entity-default"))
                 .startsWith("Default configs for brokers");
-        assertRefused(CONFIGS, "--alter --topic settings --add-config compression.type=zstd", "do not recompress");
+        assertRefused(CONFIGS, "--alter --topic settings --add-config compression.type=brotli", "compression.type");
         assertRefused(CONFIGS, "--alter --broker 1 --add-config log.retention.ms=1000", "no dynamic settings");
     }
 

@@ -72,6 +72,13 @@ class TransactionalClientsTest {
         assertThat(runTransactionsTool("list")).contains("java-3", "java-4", "librdkafka");
         assertThat(runTransactionsTool("describe", "--transactional-id", "java-4"))
                 .contains("Complete");
+        // The tool fails if a leader moves between its requests.
+        Conditions.waitUntil(
+                "every partition has its preferred leader",
+                () -> cluster.getClients().fetchStatus().topics().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .allMatch(partition -> partition.metadata().leaderId()
+                                == partition.metadata().replicas().getFirst()));
         assertThat(runTransactionsTool("find-hanging", "--broker-id", "1").lines())
                 .hasSize(1);
     }

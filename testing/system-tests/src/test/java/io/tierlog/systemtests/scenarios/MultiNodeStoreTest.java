@@ -21,6 +21,10 @@ class MultiNodeStoreTest extends ScenarioFixture {
     private SeaweedStore store;
     private List<TopicPartition> partitions;
 
+    MultiNodeStoreTest() {
+        cluster.setNodeSetting("deletion.delay.ms", "0");
+    }
+
     @BeforeEach
     void startBehindFaults() throws Exception {
         store = cluster.addResource(

@@ -20,6 +20,10 @@ import org.junit.jupiter.api.Test;
 
 /** Uploads and eviction that must proceed without writes, without ISR membership, or after an outage. */
 class UnattendedTieringScenariosTest extends ScenarioFixture {
+    UnattendedTieringScenariosTest() {
+        cluster.setNodeSetting("deletion.delay.ms", "0");
+    }
+
     @Test
     void toleratesUnavailableMetadataAtStartUp() throws Exception {
         startWithTopic(1, Map.of());

@@ -18,6 +18,10 @@ import org.junit.jupiter.api.Test;
 
 /** Uploads whose leader or controller fails before the outcome is known. */
 class UploaderChangeScenariosTest extends ScenarioFixture {
+    UploaderChangeScenariosTest() {
+        cluster.setNodeSetting("deletion.delay.ms", "0");
+    }
+
     @Test
     void commitsNoOverlappingUploads() throws Exception {
         startWithTopic(1, Map.of());
