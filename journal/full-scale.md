@@ -110,3 +110,14 @@ The change of the test was reviewed separately, from the results of both runs. T
 loss. Its slowest record arrived after 25 s, so it did not need the longer retention. But it also measured 160 s instead of 300 s, and no live
 record could expire in it: it does not test retention during a rebuild. In the first run, all violations were those of the one consumer. Its last
 records arrived 60 to 67 s late, which fits a correct expiry; the 1.2 million that it did not read were never verified.
+
+## Three and twelve brokers with demotion and replica groups
+
+Neither size met 50 ms; [performance.md](../docs/performance.md#separate-machines) has the figures. The relay, which is the floor, did not meet it reliably either.
+
+With 12 brokers, two disturbed machines were replaced first, and the host of another then withheld 1.8 to 2.5 CPUs. In the last two runs its group's mean Produce time was 22 to 27 ms,
+against 6 to 8 ms elsewhere. Six of the twelve generators had a p99 of 26 to 53 ms, the others 82 to 162 ms. A machine had about 4 CPUs busy: shards 1.75, WAL
+0.4, uploads and connections 0.1 each, and most of the rest outside the broker. With 3 brokers, 2.65 of 4 were busy: shards 0.97, WAL 0.14, uploads 0.13.
+A sync took 0.3 to 0.6 ms on undisturbed machines.
+
+The two designs tried are [demotion](demotion.md) and [replica groups](replica-placement.md#groups-of-three). Kafka was not run on these machines, and the 45 brokers were not repeated.

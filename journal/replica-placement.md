@@ -23,3 +23,18 @@ Deciding on 3,000 partitions took 271, 152, 31 and 103 ms in the first four roun
 
 **Limits.** Rack diversity outranks the distance, so very unequal racks give more peers. A new broker shifts the ring, and partitions
 created afterwards add peers until the old ones are reassigned.
+
+## Groups of three
+
+The ring above was chosen without a measurement, and that was a wrong guess. Twelve brokers on separate machines with 8 CPUs carried 33 MB/s each,
+with explicit assignments in alternation; p50 / p99 in ms over 30 s. One machine's host withheld 0.7 to 1 CPU throughout.
+
+| Placement | Peers | First run | Second run | One broker killed and one demoted | Most MB/s that a broker then led |
+|---|---|---|---|---|---|
+| Ring | 8 | 19.2 / 44 (the slow machine was demoted) | 20.6 / 165 | | |
+| Groups of six | 4 | 21.0 / 140 | 17.0 / 122 | 18.4 / 81 | 53 |
+| Groups of three | 2 | 17.2 / 80 | 15.8 / 100 | 21.2 / 79 | 63 |
+
+Groups of three are now preferred, and the ring serves brokers outside a group. The price is that two brokers each lead half of a failed one's partitions;
+they store those already. The groups are derived from the partitions that brokers share. Deriving them from broker ids would regroup a whole rack when
+one broker is replaced under another id.
