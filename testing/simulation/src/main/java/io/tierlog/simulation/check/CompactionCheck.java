@@ -164,7 +164,7 @@ public final class CompactionCheck {
                 }
             }
         });
-        after.headMap(before.isEmpty() ? 0 : before.lastKey())
+        (before.isEmpty() ? before : after.headMap(before.lastKey()))
                 .keySet()
                 .forEach(offset -> requireCondition(before.containsKey(offset), offset, "has come back"));
         return removed;
