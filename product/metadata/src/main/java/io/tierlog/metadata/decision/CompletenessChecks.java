@@ -64,8 +64,13 @@ final class CompletenessChecks {
 
     /** Returns the brokers that have not registered since the restore, if the partition has had no election since. */
     List<Integer> listAwaitedBrokers(PartitionState state) {
+        return state.restoreReportCount() == 0 ? List.of() : listAwaitedBrokers();
+    }
+
+    /** Returns the brokers that have not registered since the restore. */
+    List<Integer> listAwaitedBrokers() {
         RestoreState restore = entry.getImage().restoreState();
-        return restore == null || state.restoreReportCount() == 0
+        return restore == null
                 ? List.of()
                 : restore.directories().stream()
                         .map(ReplicaDirectory::brokerId)
@@ -83,8 +88,7 @@ final class CompletenessChecks {
                         .count();
     }
 
-    /** Returns whether the broker has not registered since the restore. */
-    boolean isAwaited(int brokerId) {
+    private boolean isAwaited(int brokerId) {
         BrokerRegistration broker = entry.getImage().getBroker(brokerId);
         return broker != null && broker.startId().equals(Restoration.NO_START_ID);
     }

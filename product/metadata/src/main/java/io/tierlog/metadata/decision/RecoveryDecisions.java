@@ -12,7 +12,6 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
-import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -157,10 +156,7 @@ final class RecoveryDecisions {
                                 .minIsrSize())) {
             return;
         }
-        List<Integer> awaitedBrokerIds = restore.directories().stream()
-                .map(ReplicaDirectory::brokerId)
-                .filter(checks::isAwaited)
-                .toList();
+        List<Integer> awaitedBrokerIds = checks.listAwaitedBrokers();
         if (!awaitedBrokerIds.isEmpty()) {
             throw new RequestException(
                     Errors.BROKER_NOT_AVAILABLE,
