@@ -37,6 +37,11 @@ commit can be reported, but an aborted record that a reader has seen cannot be t
 
 - The simulator, in 3 of its first 56 seeds with transactions: a request for a broker that had not registered yet ended that broker.
 - `kafka-transactions find-hanging --broker-id` sends DescribeProducers to followers too. The first version answered only on leaders.
+- The simulator, in about 1 seed of 1,000: `read_committed` returned an aborted record after a recovery. The design assumed that a leader sees every
+  transaction that is open before a gap, and writes a new marker. But a recovery also attaches an uploaded object above a segment that was lost, and
+  that object was written after the lost marker. Aborting whatever is open before a gap would be wrong, since a leader may commit it afterwards, and the
+  footer could not tell a commit in its segment from a marker before it. Footers now list the commits of earlier transactions, so a transaction
+  that the object after a gap does not know is aborted. Staged offsets had the same hole: a later epoch's commit could include them.
 - Open: in one run of `TransactionalClientsTest`, librdkafka began a transaction 1 s after a broker was killed, and neither ended it nor failed
   within 120 s. The coordinator aborted it on time. The client's log was not kept, so the cause is unknown; the test now prints that log.
 

@@ -30,16 +30,20 @@ public interface LogTransactions {
     /** Returns, by marker offset, the aborted transactions that overlap {@code range} and whose marker is in this log. */
     List<AbortedTransaction> listAbortedTransactions(OffsetRange range);
 
+    /** Returns, by marker offset, the transactions that began before the segment with {@code offsets} and are committed in it. */
+    List<OpenTransaction> listContinuedCommits(OffsetRange offsets);
+
     /** Returns the number of transactions that the log keeps in memory. Deleting segments frees the completed ones. */
     int getEntryCount();
 
     /** Returns what the object of the closed {@code segment} records. It is equal on every replica. */
     default SegmentTransactions describeSegment(LocalSegment segment) {
         long endOffset = segment.getEndOffset();
+        OffsetRange offsets = new OffsetRange(segment.getStartOffset(), endOffset);
         return new SegmentTransactions(
-                listAbortedTransactions(new OffsetRange(segment.getStartOffset(), endOffset)).stream()
+                listAbortedTransactions(offsets).stream()
                         .filter(transaction -> transaction.markerOffset() < endOffset)
                         .toList(),
-                listOpenTransactions(endOffset));
+                listOpenTransactions(endOffset), listContinuedCommits(offsets));
     }
 }

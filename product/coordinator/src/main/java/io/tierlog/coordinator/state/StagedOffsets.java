@@ -52,6 +52,11 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     public void applyRecord(GroupRecord.StagingRecord record) {
         switch (record) {
             case GroupRecord.OffsetsStaged staged -> {
+                ProducerIdentity open = findOpenTransaction(staged.producer().producerId());
+                if (open != null && !open.equals(staged.producer())) {
+                    // The marker of the earlier epoch is in a gap. Its offsets must not share the outcome of this one.
+                    applyRecord(new GroupRecord.StagedOffsetsRemoved(open.producerId()));
+                }
                 GroupRecord.OffsetsStaged replaced = transactions
                         .computeIfAbsent(staged.producer().producerId(), _ -> new LinkedHashMap<>())
                         .put(staged.groupId(), staged);

@@ -91,6 +91,14 @@ public final class TransactionIndex implements LogTransactions {
     }
 
     @Override
+    public List<OpenTransaction> listContinuedCommits(OffsetRange offsets) {
+        return listCompletions(new OffsetRange(offsets.startOffset(), offsets.startOffset())).stream()
+                .filter(completion -> !completion.aborted() && completion.markerOffset() < offsets.endOffset())
+                .map(Completion::transaction)
+                .toList();
+    }
+
+    @Override
     public int getEntryCount() {
         return unstableOffsets.size() + retained.size();
     }

@@ -9,10 +9,11 @@ import io.tierlog.tiering.context.RemoteChain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the aborted transactions that overlap a range from the footers of a remote chain. It follows the catalog until every
- * transaction that began below the range's end has ended, and loads only the footers that abort one. Owned by the tiering event loop.
+ * transaction that began below the range's end has ended, and loads only the footers that abort one or adjoin a gap. Owned by the tiering event loop.
  */
 final class AbortedTransactionSearch {
     private final RemoteCatalog catalog;
@@ -21,6 +22,7 @@ final class AbortedTransactionSearch {
     private final long markerEndOffset;
     private final String clientKey;
     private final List<AbortedTransaction> transactions = new ArrayList<>();
+    private @Nullable RemoteSegment previousEntry;
 
     /** Creates a search for the transactions whose marker is below {@code markerEndOffset}. */
     AbortedTransactionSearch(
@@ -46,6 +48,12 @@ final class AbortedTransactionSearch {
     private CompletableFuture<Void> searchEntries(List<RemoteSegment> entries) {
         CompletableFuture<Void> loads = CompletableFuture.completedFuture(null);
         for (RemoteSegment entry : entries) {
+            RemoteSegment previous = previousEntry;
+            previousEntry = entry;
+            // Entries are compacted in offset order, so no aborted record precedes a compacted one.
+            if (previous != null && previous.endOffset() < entry.startOffset() && !entry.isCompacted()) {
+                loads = loads.thenCompose(_ -> addLostMarkers(previous, entry));
+            }
             if (entry.startOffset() >= markerEndOffset) {
                 return loads;
             }
@@ -62,6 +70,21 @@ final class AbortedTransactionSearch {
         return entries.isEmpty()
                 ? loads
                 : loads.thenCompose(_ -> searchFrom(entries.getLast().endOffset()));
+    }
+
+    /**
+     * Aborts the transactions whose markers are in the gap between two entries. Such a gap lies below an object that a recovery
+     * has attached, so no leader has seen them open after it. A read never crosses a gap, so clients need no marker.
+     */
+    private CompletableFuture<Void> addLostMarkers(RemoteSegment previous, RemoteSegment next) {
+        return catalog.loadFooter(chain, previous, clientKey)
+                .thenAcceptBoth(
+                        catalog.loadFooter(chain, next, clientKey),
+                        (before, after) -> before.transactions().listEndedBefore(after.transactions()).stream()
+                                .map(open -> new AbortedTransaction(
+                                        open.producerId(), open.firstOffset(), previous.endOffset() - 1))
+                                .filter(transaction -> transaction.overlapsRange(range))
+                                .forEach(transactions::add));
     }
 
     private void addTransactions(SegmentFooter footer) {

@@ -1,0 +1,80 @@
+package io.tierlog.tiering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.transaction.AbortedTransaction;
+import io.tierlog.common.transaction.TransactionMarkers;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** A recovery can attach objects above a lost segment, which they were written without knowledge of. */
+class TransactionGapTest {
+    private final TieringFixture fixture = new TieringFixture(1, 1);
+
+    @Test
+    void abortsATransactionWhoseMarkerIsInAGapAndKeepsTheOutcomesOfOthers() {
+        LongStream.rangeClosed(1, 5).forEach(producerId -> appendTransaction(producerId, 0));
+        closeSegment();
+        appendMarker(1, false);
+        closeSegment();
+        appendTransaction(1, 1);
+        appendMarker(1, true);
+        appendMarker(2, true);
+        appendMarker(3, false);
+        closeSegment();
+        appendMarker(4, true);
+        appendMarker(5, false);
+        closeSegment();
+        List<RemoteSegment> entries = fixture.listEntries(0);
+        RemoteLog remoteLog = new RemoteLog(
+                0,
+                12,
+                List.of(),
+                List.of(entries.get(0), entries.get(2), entries.get(3)),
+                fixture.getRemoteLog(0).epochs(),
+                List.of(new OffsetRange(5, 6)),
+                List.of());
+        PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
+        fixture.leader.runOnShard(
+                () -> tiering.updateMetadata(fixture.controller.image.getTopic(fixture.topicId), remoteLog));
+
+        assertThat(readAbortedTransactions(tiering, 0))
+                .extracting(AbortedTransaction::producerId)
+                .containsExactly(1L, 3L, 5L);
+        assertThat(readAbortedTransactions(tiering, 6))
+                .extracting(AbortedTransaction::producerId)
+                .containsExactly(3L, 5L);
+    }
+
+    private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
+        var result = fixture.simulation.await(tiering.readStableBatches(offset, 12, 4096, true, "reader"));
+        result.discardBatches();
+        return result.getAbortedTransactions();
+    }
+
+    private void appendTransaction(long producerId, int sequence) {
+        fixture.appendBatch(
+                0,
+                Unpooled.copiedBuffer(MemoryRecords.withTransactionalRecords(
+                                Compression.NONE, producerId, (short) 0, sequence, new SimpleRecord(1000, new byte[1]))
+                        .buffer()));
+    }
+
+    private void appendMarker(long producerId, boolean committed) {
+        fixture.appendBatch(0, TransactionMarkers.createMarker(producerId, (short) 0, committed, 0, 1000));
+    }
+
+    private void closeSegment() {
+        fixture.leader.closeSegment(0);
+        fixture.leader.commitLog(0);
+        fixture.waitUntilUploaded();
+    }
+}
