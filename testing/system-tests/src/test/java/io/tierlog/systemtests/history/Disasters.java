@@ -43,6 +43,10 @@ final class Disasters {
         this.recorder = recorder;
     }
 
+    boolean hasReportedGap() {
+        return !reportedGaps.isEmpty();
+    }
+
     /** Starts the brokers with empty directories, and then with their intact disks. Nothing may be lost. */
     void unmountDisks(NodeName[] brokers) throws Exception {
         target.waitForRecovery();

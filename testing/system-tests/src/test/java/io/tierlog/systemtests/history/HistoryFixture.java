@@ -64,12 +64,14 @@ abstract class HistoryFixture {
                 seed);
         RandomFaults faults;
         try (CompactedWorkload compacted = new CompactedWorkload(cluster.getClients(), "compacted", seed);
+                TransactionalWorkload transactional = new TransactionalWorkload(cluster.getClients(), "transactional", seed);
                 HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
             faults = new RandomFaults(cluster, recorder, seed);
             faults.injectFaults(selectKinds(defaultKinds), Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
             recorder.finishRecording();
             compacted.checkHistory();
+            transactional.checkHistory(faults.hasLostTail());
         }
 
         // A slow start prolongs the injected outage, during which no client can succeed.
