@@ -44,6 +44,7 @@ public interface LogTransactions {
                 listAbortedTransactions(offsets).stream()
                         .filter(transaction -> transaction.markerOffset() < endOffset)
                         .toList(),
-                listOpenTransactions(endOffset), listContinuedCommits(offsets));
+                listOpenTransactions(endOffset),
+                listContinuedCommits(offsets));
     }
 }

@@ -40,12 +40,16 @@ final class TransactionsCommand implements Callable<Integer> {
             description = "The duration of each measurement, and of its warm-up. Default: ${DEFAULT-VALUE}.")
     private int seconds = 20;
 
+    @Option(names = "--rate", description = "The most transactions per second of all producers. Default: no limit.")
+    private int maxRate = Integer.MAX_VALUE;
+
     @Mixin
     private ComparisonConfig config = new ComparisonConfig();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         LoadConfig.requireRange("seconds", seconds, 1, 600);
+        LoadConfig.requireRange("rate", maxRate, 1, Integer.MAX_VALUE);
         producerCounts.forEach(count -> LoadConfig.requireRange("producers", count, 1, 2000));
         if (bootstrapServers.isEmpty()) {
             Path repository =
@@ -67,7 +71,7 @@ final class TransactionsCommand implements Callable<Integer> {
         for (int producerCount : producerCounts) {
             try {
                 TransactionBenchmark.Result result = new TransactionBenchmark(servers)
-                        .measureTransactions(producerCount, Duration.ofSeconds(seconds));
+                        .measureTransactions(producerCount, maxRate, Duration.ofSeconds(seconds));
                 System.out.printf(
                         Locale.ROOT,
                         "%-8s %4d producers: %6.0f transactions/s, commit p50 %.1f ms, commit p99 %.1f ms, transaction p99 %.1f ms%n",

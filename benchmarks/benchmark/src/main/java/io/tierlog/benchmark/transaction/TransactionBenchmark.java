@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -50,8 +51,8 @@ public final class TransactionBenchmark {
         this.bootstrapServers = bootstrapServers;
     }
 
-    /** Measures for {@code duration} after an equal warm-up. */
-    public Result measureTransactions(int producerCount, Duration duration)
+    /** Measures for {@code duration} after an equal warm-up. All producers together begin at most {@code maxRate} transactions per second. */
+    public Result measureTransactions(int producerCount, double maxRate, Duration duration)
             throws InterruptedException, ExecutionException {
         List<TopicPartition> partitions = IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(index -> new TopicPartition(topic, index))
@@ -61,11 +62,12 @@ public final class TransactionBenchmark {
             admin.waitForOffsets(partitions, OffsetSpec.latest(), TIMEOUT);
         }
         long startNanos = System.nanoTime() + duration.toNanos();
+        long intervalNanos = (long) (1e9 * producerCount / maxRate);
         List<int[]> recordCounts = new ArrayList<>();
         try (ExecutorService executor = Executors.newFixedThreadPool(producerCount)) {
             for (Future<Integer> transactionCount : executor.invokeAll(IntStream.range(0, producerCount)
-                    .<Callable<Integer>>mapToObj(
-                            index -> () -> runProducer(index, startNanos, startNanos + duration.toNanos()))
+                    .<Callable<Integer>>mapToObj(index ->
+                            () -> runProducer(index, intervalNanos, startNanos, startNanos + duration.toNanos()))
                     .toList())) {
                 recordCounts.add(new int[transactionCount.get()]);
             }
@@ -79,7 +81,7 @@ public final class TransactionBenchmark {
     }
 
     /** Returns the number of committed transactions, and records those that end in {@code [startNanos, endNanos)}. */
-    private int runProducer(int producerIndex, long startNanos, long endNanos) {
+    private int runProducer(int producerIndex, long intervalNanos, long startNanos, long endNanos) {
         Map<String, Object> settings =
                 Map.of("bootstrap.servers", bootstrapServers, "transactional.id", topic + "-" + producerIndex);
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
@@ -104,6 +106,9 @@ public final class TransactionBenchmark {
                     commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(nowNanos - flushedNanos));
                     transactionMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(nowNanos - beginNanos));
                 }
+                // Random intervals with the mean intervalNanos keep the producers from beginning at the same time.
+                LockSupport.parkNanos(
+                        beginNanos + ThreadLocalRandom.current().nextLong(2 * intervalNanos + 1) - nowNanos);
             }
             return number;
         }

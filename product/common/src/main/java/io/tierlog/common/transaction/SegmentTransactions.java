@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * @param open those without a marker at the segment's end, by first offset
  * @param committed those that began in an earlier segment and have their commit marker in this one, by marker offset
  */
-public record SegmentTransactions(List<AbortedTransaction> aborted, List<OpenTransaction> open, List<OpenTransaction> committed) {
+public record SegmentTransactions(
+        List<AbortedTransaction> aborted, List<OpenTransaction> open, List<OpenTransaction> committed) {
     public static final SegmentTransactions NONE = new SegmentTransactions(List.of(), List.of(), List.of());
 
     private static final int ABORTED_BYTES = 3 * Long.BYTES;
@@ -26,7 +27,8 @@ public record SegmentTransactions(List<AbortedTransaction> aborted, List<OpenTra
         for (int count = Decoder.readCount(input, "abortedTransactionCount", ABORTED_BYTES); count > 0; count--) {
             aborted.add(new AbortedTransaction(input.readLong(), input.readLong(), input.readLong()));
         }
-        return new SegmentTransactions(List.copyOf(aborted), OpenTransaction.readList(input), OpenTransaction.readList(input));
+        return new SegmentTransactions(
+                List.copyOf(aborted), OpenTransaction.readList(input), OpenTransaction.readList(input));
     }
 
     public boolean isEmpty() {
@@ -37,7 +39,8 @@ public record SegmentTransactions(List<AbortedTransaction> aborted, List<OpenTra
     public List<OpenTransaction> listEndedBefore(SegmentTransactions next) {
         Set<Long> continuedOffsets = Stream.concat(
                         next.aborted.stream().map(AbortedTransaction::firstOffset),
-                        Stream.concat(next.open.stream(), next.committed.stream()).map(OpenTransaction::firstOffset))
+                        Stream.concat(next.open.stream(), next.committed.stream())
+                                .map(OpenTransaction::firstOffset))
                 .collect(Collectors.toSet());
         return open.stream()
                 .filter(transaction -> !continuedOffsets.contains(transaction.firstOffset()))
@@ -56,7 +59,9 @@ public record SegmentTransactions(List<AbortedTransaction> aborted, List<OpenTra
 
     /** Returns the number of bytes that {@link #writeTo} writes. */
     public int computeEncodedBytes() {
-        return 3 * Integer.BYTES + aborted.size() * ABORTED_BYTES + (open.size() + committed.size()) * OpenTransaction.ENCODED_BYTES;
+        return 3 * Integer.BYTES
+                + aborted.size() * ABORTED_BYTES
+                + (open.size() + committed.size()) * OpenTransaction.ENCODED_BYTES;
     }
 
     public void writeTo(ByteBuf output) {

@@ -64,7 +64,8 @@ abstract class HistoryFixture {
                 seed);
         RandomFaults faults;
         try (CompactedWorkload compacted = new CompactedWorkload(cluster.getClients(), "compacted", seed);
-                TransactionalWorkload transactional = new TransactionalWorkload(cluster.getClients(), "transactional", seed);
+                TransactionalWorkload transactional =
+                        new TransactionalWorkload(cluster.getClients(), "transactional", seed);
                 HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
             faults = new RandomFaults(cluster, recorder, seed);
             faults.injectFaults(selectKinds(defaultKinds), Integer.getInteger("history.rounds", 1));

@@ -150,7 +150,8 @@ final class TransactionalWorkload implements AutoCloseable {
         }
     }
 
-    @SuppressWarnings("removal") // The producer belongs to no consumer, from which it could obtain the group's metadata.
+    @SuppressWarnings(
+            "removal") // The producer belongs to no consumer, from which it could obtain the group's metadata.
     private Transaction writeTransaction(
             KafkaProducer<String, String> producer, String name, @Nullable Transaction predecessor)
             throws InterruptedException, ExecutionException {
