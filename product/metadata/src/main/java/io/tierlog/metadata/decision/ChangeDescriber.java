@@ -15,6 +15,7 @@ import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -262,7 +263,10 @@ final class ChangeDescriber {
 
     private static String formatValues(Map<String, ?> values) {
         return values.entrySet().stream()
-                .map(value -> value.getKey() + "=" + value.getValue())
+                .map(value -> value.getKey() + "="
+                        + (value.getValue() instanceof Double rate
+                                ? BigDecimal.valueOf(rate).stripTrailingZeros().toPlainString()
+                                : value.getValue()))
                 .collect(Collectors.joining(", "));
     }
 }

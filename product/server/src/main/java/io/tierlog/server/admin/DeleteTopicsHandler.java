@@ -50,7 +50,8 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
                         duplicates.requireUnique(formatKey(requestTopic));
                         Topic topic = resolveTopic(context.getPermissions(), image, requestTopic);
                         result.setName(topic.name()).setTopicId(ImageQueries.convertToKafkaId(topic.topicId()));
-                        return metadata.callController(new ControllerRequest.DeleteTopic(topic.topicId()));
+                        return metadata.callController(new ControllerRequest.DeleteTopic(topic.topicId())
+                                .withRequester(context.getRequester()));
                     }),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             results.add(result);

@@ -1,0 +1,224 @@
+package io.tierlog.systemtests.recovery;
+
+import static io.tierlog.systemtests.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierlog.runtime.system.ParallelCalls;
+import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** {@code topic undelete}, {@code topic purge} and {@code hold}, with the default {@code deletion.delay.ms}. */
+class UndeleteTest {
+    private static final String TOPIC = "events";
+    private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
+    private static final List<String> VALUES = RecoveryData.createValues(0, 1000);
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
+
+    private TestClients clients;
+    private Admin admin;
+
+    @BeforeEach
+    void writeRecords() throws Exception {
+        clients = cluster.start();
+        admin = clients.getAdmin();
+        clients.createTieredTopic(TOPIC, 1);
+        clients.produceValues(PARTITION, VALUES);
+    }
+
+    @Test
+    void undoesEachKindOfDeletion() throws Exception {
+        deleteRecords(700);
+        assertThat(clients.readValues(PARTITION)).isEqualTo(VALUES.subList(700, 1000));
+        assertThat(runCommand("status")).contains("Pending deletion: events (700 hidden offsets)");
+        runCommand("topic undelete --topic events");
+        assertThat(clients.readValues(PARTITION)).isEqualTo(VALUES);
+        assertThat(runFailingCommand("topic undelete --topic events")).contains("no pending deletion");
+
+        clients.flushTopic(TOPIC);
+        runCommand("topic alter --topic events --config retention.ms=1000");
+        waitUntil("every record has expired", () -> getEarliestOffset() == 1000);
+        assertThat(runCommand("topic undelete --topic events"))
+                .contains("1000 hidden offsets", "retention.ms=15552000000");
+
+        // This record is in no segment object when the topic is deleted.
+        clients.produceValues(PARTITION, RecoveryData.createValues(1000, 1));
+        admin.alterConsumerGroupOffsets("billing", Map.of(PARTITION, new OffsetAndMetadata(5)))
+                .all()
+                .get();
+        admin.deleteTopics(List.of(TOPIC)).all().get();
+        assertThat(admin.listTopics().names().get()).isEmpty();
+        assertThat(admin.listConsumerGroupOffsets("billing")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .isEmpty();
+        waitUntil(
+                "the deleted topic is only in the bucket",
+                () -> clients.fetchStatus().topics().stream()
+                        .filter(topic -> topic.pendingDeletion() != null)
+                        .map(topic -> topic.partitions().getFirst())
+                        .anyMatch(partition -> partition.metadata().remoteEndOffset() == 1001
+                                && partition.leaderReplica().sizeBytes() == 0));
+        clients.createTieredTopic(TOPIC, 1);
+        assertThat(clients.readValues(PARTITION)).isEmpty();
+        assertThat(runFailingCommand("topic undelete --topic events")).contains("--as");
+
+        runCommand("topic undelete --topic events --as old-events");
+        TopicPartition renamedPartition = new TopicPartition("old-events", 0);
+        assertThat(clients.readValues(renamedPartition)).isEqualTo(RecoveryData.createValues(0, 1001));
+        assertThat(clients.produceValues(renamedPartition, List.of("next"))).containsExactly(1001L);
+        assertThat(admin.listConsumerGroupOffsets("billing")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .containsOnlyKeys(renamedPartition);
+        runCommand("verify");
+    }
+
+    @Test
+    void purgesRecordsFromTheBucketAndFromEveryFileOfTheBrokers() throws Exception {
+        // Compression stores random bytes verbatim, so a search finds them.
+        byte[] secret = new byte[4000];
+        new Random(1).nextBytes(secret);
+        clients.createTopic(new NewTopic("personal", 1, (short) 3));
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+            producer.send(new ProducerRecord<>("personal", secret)).get();
+        }
+        assertThat(findFilesWith(secret)).anyMatch(path -> path.toString().endsWith(".wal"));
+        admin.deleteTopics(List.of("personal")).all().get();
+        deleteRecords(1000);
+        waitUntil(
+                "the deleted record is uploaded",
+                () -> findFilesWith(secret).stream()
+                        .anyMatch(path -> path.toString().endsWith(".segment")));
+
+        ParallelCalls.applyToAll(List.of("personal", TOPIC), topic -> runCommand("topic purge --topic " + topic));
+
+        assertThat(findFilesWith(secret)).isEmpty();
+        assertThat(RecoveryData.listSegmentKeys(cluster)).isEmpty();
+        assertThat(runFailingCommand("topic undelete --topic personal")).contains("has been purged");
+        assertThat(runCommand("status")).doesNotContain("Pending deletion");
+        assertThat(getEarliestOffset()).isEqualTo(1000);
+    }
+
+    @Test
+    void keepsHeldAndHiddenRecordsThroughARestore() throws Exception {
+        clients.flushTopic(TOPIC);
+        deleteRecords(200);
+        runCommand("hold create --topic events --from 500 --name case-17");
+        runCommand("hold create --topic events --from 2999-01-01T00:00:00Z --name future");
+
+        cluster.eraseNodes();
+        RecoveryData.restoreCluster(cluster).requireSuccess();
+        cluster.startNodes();
+        waitUntil("the partition is recovered", () -> {
+            clients.getOperatorClient().sendRequest(new OperatorRequest.RecoverPartition(TOPIC, 0));
+            return true;
+        });
+        clients.waitForFullIsr(TOPIC);
+        runCommand("enable-deletion");
+
+        assertThat(runCommand("hold list --json")).contains("case-17", "[500]", "future", "[1000]");
+        runCommand("topic undelete --topic events");
+        assertThat(clients.readValues(PARTITION)).isEqualTo(VALUES);
+        assertThatThrownBy(() -> deleteRecords(501)).hasCauseInstanceOf(PolicyViolationException.class);
+        assertThat(runFailingCommand("topic delete --topic events")).contains("case-17");
+        runCommand("topic alter --topic events --config retention.ms=1000");
+        waitUntil("the segments below the hold have expired", () -> getEarliestOffset() > 400);
+        assertThat(clients.readValues(PARTITION)).containsAll(VALUES.subList(500, 1000));
+
+        runCommand("hold delete --name case-17");
+        waitUntil("the released records have expired", () -> getEarliestOffset() >= 1000);
+        assertThat(runCommand("audit"))
+                .containsSubsequence(
+                        "RegisterBroker",
+                        "CreateTopic",
+                        "DeleteRecords",
+                        "CreateHold",
+                        "Restore",
+                        "RecoverPartition",
+                        "EnableDeletion",
+                        "UndeleteTopic",
+                        "DENIED DeleteRecords",
+                        "DENIED DeleteTopic",
+                        "AlterTopicSettings",
+                        "DeleteHold");
+    }
+
+    private long getEarliestOffset() throws Exception {
+        return clients.getOffset(PARTITION, OffsetSpec.earliest());
+    }
+
+    private void deleteRecords(long endOffset) throws Exception {
+        admin.deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(endOffset)))
+                .all()
+                .get();
+    }
+
+    private String runCommand(String line) throws Exception {
+        return cluster.runCommand(line.split(" ")).requireSuccess().stdout();
+    }
+
+    private String runFailingCommand(String line) throws Exception {
+        return cluster.runCommand(line.split(" ")).requireExitCode(1).stderr();
+    }
+
+    /** Searches the directories of all nodes and of the store. */
+    private List<Path> findFilesWith(byte[] value) throws IOException {
+        String text = new String(value, 1000, 32, StandardCharsets.ISO_8859_1);
+        List<Path> paths = new ArrayList<>();
+        Files.walkFileTree(cluster.getDirectory().getPath(), new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) throws IOException {
+                try {
+                    if (attributes.isRegularFile()
+                            && Files.readString(path, StandardCharsets.ISO_8859_1)
+                                    .contains(text)) {
+                        paths.add(path);
+                    }
+                    return FileVisitResult.CONTINUE;
+                } catch (IOException failure) {
+                    return visitFileFailed(path, failure);
+                }
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
+                return failure instanceof NoSuchFileException
+                        ? FileVisitResult.CONTINUE
+                        : super.visitFileFailed(path, failure);
+            }
+        });
+        return paths;
+    }
+}
