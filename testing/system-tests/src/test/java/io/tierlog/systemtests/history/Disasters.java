@@ -7,6 +7,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.metadata.TopicPolicy;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 import io.tierlog.server.operator.OperatorRequest;
@@ -203,7 +204,10 @@ final class Disasters {
     }
 
     private void recordGap(TopicPartition partition, OffsetRange offsets) {
-        if (reportedGaps.add(new ReportedGap(partition, offsets))) {
+        // The undo client reads only uploaded records, so the gaps of its topics need no check.
+        boolean isChecked = recorder.getPartitions().contains(partition)
+                || TopicPolicy.selectPolicy(partition.topic()).internal();
+        if (isChecked && reportedGaps.add(new ReportedGap(partition, offsets))) {
             // The index of a partition of the offsets topic is Event.NONE.
             recorder.writeEvent(new Event.Gap(
                     recorder.getPartitions().indexOf(partition),

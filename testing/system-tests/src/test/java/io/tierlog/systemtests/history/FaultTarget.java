@@ -65,7 +65,10 @@ final class FaultTarget {
                 .listTopics(new ListTopicsOptions().listInternal(true))
                 .names()
                 .get()) {
-            cluster.getClients().waitForFullIsr(topic);
+            // The undo client may delete its topic during the wait.
+            if (!topic.contains("-undo-")) {
+                cluster.getClients().waitForFullIsr(topic);
+            }
         }
     }
 

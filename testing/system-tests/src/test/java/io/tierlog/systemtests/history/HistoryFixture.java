@@ -48,6 +48,7 @@ abstract class HistoryFixture {
             SecuredCluster secured = SecuredCluster.start(cluster);
             clientProperties = createUser(secured, "recorder", CREATE, WRITE, READ, DELETE);
             secured.allowOperation("recorder", READ, ResourceType.GROUP, NAME_PREFIX);
+            secured.allowOperation("recorder", AclOperation.ALTER, ResourceType.CLUSTER, "kafka-cluster");
             unauthorizedProperties = createUser(secured, "guest", DESCRIBE);
         } else {
             cluster.start();
@@ -67,6 +68,7 @@ abstract class HistoryFixture {
                 TransactionalWorkload transactional =
                         new TransactionalWorkload(cluster.getClients(), "transactional", seed);
                 HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
+            recorder.startUndoClient();
             faults = new RandomFaults(cluster, recorder, seed);
             faults.injectFaults(selectKinds(defaultKinds), Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
@@ -86,6 +88,8 @@ abstract class HistoryFixture {
                 HistoryChecker.FOLLOWER_READS,
                 HistoryChecker.EXPIRED_RECORDS,
                 HistoryChecker.DELETED_RECORDS,
+                HistoryChecker.HELD_REMOVALS,
+                HistoryChecker.UNDELETES,
                 HistoryChecker.COMMITS,
                 HistoryChecker.ASSIGNMENTS,
                 HistoryChecker.ERRORS)) {

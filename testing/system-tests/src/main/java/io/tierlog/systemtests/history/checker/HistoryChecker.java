@@ -19,6 +19,8 @@ public final class HistoryChecker {
     public static final String FOLLOWER_READS = "records read from followers";
     public static final String EXPIRED_RECORDS = "records removed by retention";
     public static final String DELETED_RECORDS = "records removed by DeleteRecords";
+    public static final String HELD_REMOVALS = "attempts to remove held records";
+    public static final String UNDELETES = "undeleted topics";
     public static final String GAPS = "gaps";
     public static final String LOST_RECORDS = "records inside gaps";
     public static final String COMMITS = "acknowledged offset commits";
@@ -52,11 +54,13 @@ public final class HistoryChecker {
         CheckReport report = new CheckReport();
         report.setStartTime(Instant.ofEpochMilli(index.startTimeMs));
         report.addCount("seconds of load", TimeUnit.NANOSECONDS.toSeconds(index.loadEndNanos));
+        UndoCheck undoCheck = new UndoCheck(report);
         RecordCheck recordCheck = new RecordCheck(index, report);
         ProgressCheck progressCheck = new ProgressCheck(index, report, maxStall, excludedIntervals);
         HistoryFile.readEvents(file, recordedEvent -> {
             Event event = gaps.removeUnusedOffsets(recordedEvent);
             progressCheck.checkEvent(event);
+            undoCheck.checkEvent(event);
             if (event instanceof Event.Read read) {
                 recordCheck.checkRead(read);
             } else if (event instanceof Event.Call call) {

@@ -66,7 +66,12 @@ final class HistoryIndex {
             case Event.DeleteRecords deletion -> addDeletion(deletion);
             case Event.Commit commit -> commits.add(commit);
             case Event.CommitFetch fetch when fetch.failure() == null -> answeredCommitFetches.add(fetch);
-            case Event.OffsetQuery _, Event.CommitFetch _, Event.FailedPoll _, Event.UnauthorizedCall _ -> {}
+            case Event.OffsetQuery _,
+                    Event.CommitFetch _,
+                    Event.FailedPoll _,
+                    Event.HeldRemoval _,
+                    Event.Undelete _,
+                    Event.UnauthorizedCall _ -> {}
         }
     }
 

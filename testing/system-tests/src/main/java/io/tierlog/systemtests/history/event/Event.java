@@ -77,6 +77,18 @@ public sealed interface Event {
     /** {@code restore} ran while every node was stopped. It may lower the earliest offsets. */
     record Restore(long timeNanos) implements Event {}
 
+    /** DeleteRecords or DeleteTopics was answered for records that a hold has covered since {@code holdNanos}. */
+    record HeldRemoval(String topic, long holdNanos, long endNanos, boolean accepted) implements Event {}
+
+    /**
+     * A topic with the offsets {@code [0, endOffset)} was purged below {@code purgedEndOffset}, deleted, undeleted and read.
+     *
+     * @param readOffsets the offsets that had their original values
+     */
+    record Undelete(
+            String topic, long startNanos, long endNanos, long purgedEndOffset, long endOffset, long[] readOffsets)
+            implements Event {}
+
     /** The producers were told to stop. Faults must have ended. */
     record LoadEnd(long timeNanos) implements Event {}
 

@@ -75,6 +75,11 @@ public final class HistoryRecorder implements AutoCloseable {
         }
     }
 
+    /** Adds holds, purges and undeletes, which need Tierlog's operator API and the permission Alter on the cluster. */
+    public void startUndoClient() {
+        loadThreads.add(startThread(UndoClient.CLIENT_ID, new UndoClient(context, namePrefix)::runRounds));
+    }
+
     /** Returns the current time on the clock of the history. */
     public long getTimeNanos() {
         return context.getTimeNanos();
