@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Removed records leave every file of an idle shard. */
 class ErasureTest {
@@ -52,10 +52,14 @@ class ErasureTest {
         assertThat(fixture.readAllBatches()).isEqualTo(22);
     }
 
-    @Test
-    void erasesARemovedSegmentFromAnIdleReusedFile() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasesARemovedSegmentFromAnIdleReusedFile(boolean restarts) throws IOException {
         reuseFileOfRemovedSegment();
 
+        if (restarts) {
+            fixture.restartNode();
+        }
         fixture.simulation.runFor(ERASURE_TIMEOUT);
 
         assertThat(findFilesWithValues()).isEmpty();
@@ -64,10 +68,14 @@ class ErasureTest {
         assertThat(fixture.readAllBatches()).isEqualTo(3);
     }
 
-    @Test
-    void erasesEveryFileOnRequest() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasesEveryFileOnRequest(boolean restarts) throws IOException {
         reuseFileOfRemovedSegment();
 
+        if (restarts) {
+            fixture.restartNode();
+        }
         fixture.simulation.await(fixture.store.eraseRemovedRecords());
 
         assertThat(findFilesWithValues()).isEmpty();

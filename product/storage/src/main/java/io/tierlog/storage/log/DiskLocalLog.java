@@ -316,6 +316,10 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     void markRecovered() {
         syncedPosition = getEndPosition();
         sealedPosition = syncedPosition;
+        Segment openSegment = state.getOpenSegment();
+        if (openSegment != null) {
+            flusher.recoverReusedFile(openSegment);
+        }
     }
 
     @Override

@@ -93,6 +93,14 @@ final class SegmentFlusher {
         log.getTailIndex().removeAllEntries();
     }
 
+    /** At the end of recovery: submits {@link SegmentFileWriter#recoverReusedFile} for the open {@code segment}. */
+    void recoverReusedFile(Segment segment) {
+        long endPosition = segment.getSubmittedSummary().getSizeBytes();
+        segment.beginWrite();
+        tasks.submitWrite(
+                segment.getFile(), () -> writer.recoverReusedFile(segment.getFile(), endPosition), segment::endWrite);
+    }
+
     /** Called before a batch is added to the tail index of {@code log}. */
     void addUnflushedBatch(CachedLog log, int sizeBytes) {
         unflushedBytes += sizeBytes;

@@ -86,8 +86,9 @@ public final class SegmentFileWriter implements Closeable {
             visitor.visitRange(ByteBuffer.wrap(footer), 0, footer.length);
         };
         try (DirectAppender appender =
-                appendBytes(new Write(write.file(), write.position(), Long.MAX_VALUE, batchesAndFooter), false)) {
+                appendBytes(new Write(write.file(), write.position(), write.sizeBytes() + footer.length, batchesAndFooter), false)) {
             appender.truncateFile(summary.getSizeBytes() + footer.length);
+            spareFiles.recordOverwrite(write.file(), Long.MAX_VALUE);
         }
         markUnsynced(write.file());
     }
@@ -116,6 +117,12 @@ public final class SegmentFileWriter implements Closeable {
     public void deleteFile(SegmentFile file, boolean isReusable) throws IOException {
         closeAppender(file);
         spareFiles.removeFile(file, isReusable);
+    }
+
+    /** After a restart: finds the old batches of a reused {@code file}, whose next write starts at the file position {@code endPosition}. */
+    public void recoverReusedFile(SegmentFile file, long endPosition) throws IOException {
+        spareFiles.recoverReusedTail(file, endPosition);
+        trackReusedFile(file);
     }
 
     /** Cuts the old batches off the reused files; with {@code onlyIdle}, not off those that are being overwritten. */
@@ -161,7 +168,7 @@ public final class SegmentFileWriter implements Closeable {
             // A write that bypasses the WAL may overlap truncateReusedFiles.
             synchronized (write.file()) {
                 appender.appendBytes(write.position(), write.batches(), staging, preservesTail);
-                spareFiles.recordOverwrite(write.file(), write.sizeBytes());
+                spareFiles.recordOverwrite(write.file(), write.position() + write.sizeBytes());
             }
         } finally {
             buffers.releaseBuffer(staging);
@@ -185,9 +192,7 @@ public final class SegmentFileWriter implements Closeable {
             }
             if (isMissing && position == 0) {
                 spareFiles.reuseSpare(file);
-                if (file.reusedTailBytes > 0) {
-                    reusedFiles.put(file, file.reusedTailBytes);
-                }
+                trackReusedFile(file);
             }
             unsyncedDirectories.add(Objects.requireNonNull(directory.getParent()));
             unsyncedDirectories.add(directory);
@@ -199,6 +204,12 @@ public final class SegmentFileWriter implements Closeable {
         appenders.put(file, appender);
         if (appenders.size() > maxOpenFiles) {
             appenders.pollFirstEntry().getValue().close();
+        }
+    }
+
+    private synchronized void trackReusedFile(SegmentFile file) {
+        if (file.reusedTailBytes > 0) {
+            reusedFiles.put(file, file.reusedTailBytes);
         }
     }
 

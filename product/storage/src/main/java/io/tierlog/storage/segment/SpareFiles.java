@@ -138,19 +138,31 @@ public final class SpareFiles {
         }
     }
 
-    /** Records that {@code file} has received {@code sizeBytes} more, or {@link Long#MAX_VALUE} if it is complete. */
-    void recordOverwrite(SegmentFile file, long sizeBytes) {
-        long overwrittenBytes = Math.min(sizeBytes, file.reusedTailBytes);
-        file.reusedTailBytes -= overwrittenBytes;
-        spareBytes.addAndGet(-overwrittenBytes);
+    /** Treats what an earlier process left after {@code endPosition}, unless it is the padding of a block, as a reused tail. */
+    void recoverReusedTail(SegmentFile file, long endPosition) throws IOException {
+        if (file.reusedTailBytes > 0 || !disk.exists(file.getPath())) {
+            return;
+        }
+        long sizeBytes = disk.getFileSize(file.getPath());
+        if (sizeBytes > endPosition && sizeBytes != Math.ceilDiv(endPosition, Disk.BLOCK_SIZE) * Disk.BLOCK_SIZE) {
+            file.reusedBytes = sizeBytes;
+            file.reusedTailBytes = sizeBytes - endPosition;
+            spareBytes.addAndGet(file.reusedTailBytes);
+        }
     }
 
-    /** Cuts off the old batches at the end of a reused file. The last write has padded its block with zeros. */
+    /** Records that {@code file} is written up to {@code endPosition}, which is {@link Long#MAX_VALUE} if it is complete. */
+    void recordOverwrite(SegmentFile file, long endPosition) {
+        long tailBytes = Math.clamp(file.reusedBytes - endPosition, 0, file.reusedTailBytes);
+        spareBytes.addAndGet(tailBytes - file.reusedTailBytes);
+        file.reusedTailBytes = tailBytes;
+    }
+
+    /** Cuts off the old batches at the end of a reused file. */
     void truncateReusedTail(SegmentFile file) throws IOException {
         if (file.reusedTailBytes > 0) {
-            long writtenBytes = file.reusedBytes - file.reusedTailBytes;
             try (DiskFile diskFile = disk.openFile(file.getPath(), Disk.Mode.WRITE)) {
-                truncateInSteps(diskFile, Math.ceilDiv(writtenBytes, Disk.BLOCK_SIZE) * Disk.BLOCK_SIZE);
+                truncateInSteps(diskFile, file.reusedBytes - file.reusedTailBytes);
             }
             recordOverwrite(file, Long.MAX_VALUE);
         }
