@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
             GroupsCommand.class,
             TransactionsCommand.class,
             CompactionCommand.class,
+            MonitoringCommand.class,
             RequestsCommand.class,
             CompareCommand.class,
             ReportCommand.class
