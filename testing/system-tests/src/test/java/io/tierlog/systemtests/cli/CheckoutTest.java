@@ -59,10 +59,10 @@ class CheckoutTest {
     @Test
     void runsDemoAndLeavesNothingBehind() throws Exception {
         CommandResult result =
-                Programs.runProgram(createScriptProcess("demo", "--json"), "").requireSuccess();
+                Programs.runProgram(createScriptProcess("demo", "--json", "--base-port=" + cluster.getBasePort()), "").requireSuccess();
 
         assertThat(result.parseJson().get("eventCount").asInt()).isPositive();
-        assertThat(result.stderr()).contains("SIGKILL", "The replay got all");
+        assertThat(result.stderr()).contains("Kafka protocol on 127.0.0.1:" + cluster.getBasePort(), "SIGKILL", "The replay got all");
         String demoDirectory = findDemoDirectory(result.stderr());
         assertThat(Path.of(demoDirectory)).doesNotExist();
         assertThat(Programs.findProcesses(demoDirectory)).isEmpty();

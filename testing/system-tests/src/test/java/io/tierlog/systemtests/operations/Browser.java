@@ -87,6 +87,18 @@ final class Browser implements Closeable {
         });
     }
 
+    /** Emulates a phone's screen, which can be narrower than any window. */
+    void setScreenWidth(int widthPixels) throws IOException, InterruptedException {
+        sendCommand(
+                "POST",
+                "/goog/cdp/execute",
+                Map.of(
+                        "cmd",
+                        "Emulation.setDeviceMetricsOverride",
+                        "params",
+                        Map.of("width", widthPixels, "height", 800, "deviceScaleFactor", 1, "mobile", true)));
+    }
+
     void clickElement(String selector) throws IOException, InterruptedException {
         sendCommand("POST", findElementPath(selector) + "/click", Map.of());
     }

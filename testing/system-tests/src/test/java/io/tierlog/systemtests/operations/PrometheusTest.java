@@ -120,6 +120,7 @@ class PrometheusTest {
                         .at("/0/metric/group")
                         .asText()
                         .equals(groupId));
+        assertThat(runQuery("ALERTS{alertname='TierlogGroupLag'}")).isEmpty();
         cluster.getStoreFaults().setRules();
         Conditions.waitUntil("the alert ends", () -> runQuery(alertQuery).isEmpty());
         cluster.killNodes(NodeName.nameController(1));
@@ -132,6 +133,27 @@ class PrometheusTest {
                 () -> runQuery("ALERTS{alertname='TierlogClusterDown', severity='critical'}")
                                 .size()
                         == 1);
+    }
+
+    /** The threshold is too long for a running cluster, so promtool evaluates the rule on a given series. */
+    @Test
+    void firesTheGroupLagAlertAfterFifteenMinutes() throws Exception {
+        Path testFile = Files.writeString(
+                cluster.getDirectory().getPath().resolve("lag-test.yml"), """
+                rule_files: ['%s']
+                tests:
+                  - interval: 1m
+                    input_series:
+                      - {series: 'tierlog_group_lag_seconds{job="tierlog",group="billing",topic="events"}', values: '0+60x30'}
+                    promql_expr_test:
+                      - {expr: 'count(ALERTS{alertname="TierlogGroupLag"})', eval_time: 15m, exp_samples: []}
+                      - expr: 'count(ALERTS{alertname="TierlogGroupLag",alertstate="firing",group="billing",topic="events"})'
+                        eval_time: 30m
+                        exp_samples: [{labels: '{}', value: 1}]
+                """.formatted(RULES_FILE));
+
+        Programs.runProgram("", Programs.findProgram("promtool"), "test", "rules", testFile.toString())
+                .requireSuccess();
     }
 
     @Test

@@ -27,6 +27,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class StatusPageTest {
     private static final String MARKUP = "<img src=x onerror=alert(1)><b>&amp;</b>";
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+    private static final String IS_FIRST_NAME_VISIBLE = """
+            const cell = document.querySelector('#partitions td');
+            const bounds = cell.getBoundingClientRect();
+            return cell.scrollWidth <= cell.clientWidth && bounds.left >= 0 && bounds.right <= innerWidth;""";
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setControllerCount(1).setNodeSetting("rack", MARKUP);
@@ -92,6 +96,32 @@ class StatusPageTest {
         browser.waitForText("#error", "out of date");
         assertThat(browser.getTexts("#health")).containsExactly("Unknown");
         assertThat(browser.getErrors()).isNotEmpty();
+    }
+
+    @Test
+    void listsAnOfflinePartitionFirstAndKeepsItsIndexVisibleOnAPhone() throws Exception {
+        TestClients clients = cluster.start();
+        String topic = "depot-scans-".repeat(20) + "v1";
+        clients.createTopic(new NewTopic(
+                topic,
+200, (short) 3));
+        clients.createTopic(new NewTopic(topic + "-single", Map.of(0, List.of(1), 1, List.of(3))));
+        Browser browser = cluster.addResource(
+                new Browser(cluster.getDirectory().getPath(), cluster.getBasePort() + Monitoring.SPARE_PORT_OFFSET));
+        browser.openPage(Monitoring.getNodeUri(cluster, NodeName.nameBroker(1), "/"));
+
+        cluster.killNodes(NodeName.nameBroker(3));
+
+        browser.waitForText("#partitions tr:nth-child(50)", "under-replicated");
+        browser.waitForText("#partitions tr:first-child", "…-1\toffline");
+        assertThat(browser.runScript(IS_FIRST_NAME_VISIBLE).asBoolean()).isTrue();
+        browser.setScreenWidth(360);
+        assertThat(browser.runScript(
+                                "const panel = document.querySelector('#partitions').closest('.panel');"
+                                        + "panel.scrollLeft = panel.scrollWidth; return panel.scrollLeft")
+                        .asInt())
+                .isGreaterThan(360);
+        assertThat(browser.runScript(IS_FIRST_NAME_VISIBLE).asBoolean()).isTrue();
     }
 
     @Test
