@@ -85,8 +85,9 @@ public final class SegmentFileWriter implements Closeable {
             write.batches().visitRanges(visitor);
             visitor.visitRange(ByteBuffer.wrap(footer), 0, footer.length);
         };
-        try (DirectAppender appender =
-                appendBytes(new Write(write.file(), write.position(), write.sizeBytes() + footer.length, batchesAndFooter), false)) {
+        try (DirectAppender appender = appendBytes(
+                new Write(write.file(), write.position(), write.sizeBytes() + footer.length, batchesAndFooter),
+                false)) {
             appender.truncateFile(summary.getSizeBytes() + footer.length);
             spareFiles.recordOverwrite(write.file(), Long.MAX_VALUE);
         }

@@ -58,14 +58,27 @@ class CheckoutTest {
 
     @Test
     void runsDemoAndLeavesNothingBehind() throws Exception {
-        CommandResult result =
-                Programs.runProgram(createScriptProcess("demo", "--json", "--base-port=" + cluster.getBasePort()), "").requireSuccess();
+        CommandResult result = Programs.runProgram(
+                        createScriptProcess("demo", "--json", "--base-port=" + cluster.getBasePort()), "")
+                .requireSuccess();
 
         assertThat(result.parseJson().get("eventCount").asInt()).isPositive();
-        assertThat(result.stderr()).contains("Kafka protocol on 127.0.0.1:" + cluster.getBasePort(), "SIGKILL", "The replay got all");
+        assertThat(result.stderr())
+                .contains("Kafka protocol on 127.0.0.1:" + cluster.getBasePort(), "SIGKILL", "The replay got all");
         String demoDirectory = findDemoDirectory(result.stderr());
         assertThat(Path.of(demoDirectory)).doesNotExist();
         assertThat(Programs.findProcesses(demoDirectory)).isEmpty();
+    }
+
+    /** The property stands for an older JDK, which the tests do not require. */
+    @Test
+    void namesTheRequiredJdkIfMavenRunsOnAnOlderOne() throws Exception {
+        CommandResult result = Programs.runProgram(
+                new ProcessBuilder("mvn", "-B", "-q", "-N", "validate", "-Djava.version=17.0.15")
+                        .directory(checkout.toFile()),
+                "");
+
+        assertThat(result.requireExitCode(1).stdout()).contains("needs JDK 25 or later, but Maven runs on 17.0.15");
     }
 
     @Test

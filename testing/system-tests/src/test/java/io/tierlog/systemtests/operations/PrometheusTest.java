@@ -138,8 +138,8 @@ class PrometheusTest {
     /** The threshold is too long for a running cluster, so promtool evaluates the rule on a given series. */
     @Test
     void firesTheGroupLagAlertAfterFifteenMinutes() throws Exception {
-        Path testFile = Files.writeString(
-                cluster.getDirectory().getPath().resolve("lag-test.yml"), """
+        Path testFile =
+                Files.writeString(cluster.getDirectory().getPath().resolve("lag-test.yml"), """
                 rule_files: ['%s']
                 tests:
                   - interval: 1m

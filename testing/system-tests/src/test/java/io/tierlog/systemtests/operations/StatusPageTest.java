@@ -102,9 +102,7 @@ class StatusPageTest {
     void listsAnOfflinePartitionFirstAndKeepsItsIndexVisibleOnAPhone() throws Exception {
         TestClients clients = cluster.start();
         String topic = "depot-scans-".repeat(20) + "v1";
-        clients.createTopic(new NewTopic(
-                topic,
-200, (short) 3));
+        clients.createTopic(new NewTopic(topic, 200, (short) 3));
         clients.createTopic(new NewTopic(topic + "-single", Map.of(0, List.of(1), 1, List.of(3))));
         Browser browser = cluster.addResource(
                 new Browser(cluster.getDirectory().getPath(), cluster.getBasePort() + Monitoring.SPARE_PORT_OFFSET));
@@ -116,9 +114,8 @@ class StatusPageTest {
         browser.waitForText("#partitions tr:first-child", "…-1\toffline");
         assertThat(browser.runScript(IS_FIRST_NAME_VISIBLE).asBoolean()).isTrue();
         browser.setScreenWidth(360);
-        assertThat(browser.runScript(
-                                "const panel = document.querySelector('#partitions').closest('.panel');"
-                                        + "panel.scrollLeft = panel.scrollWidth; return panel.scrollLeft")
+        assertThat(browser.runScript("const panel = document.querySelector('#partitions').closest('.panel');"
+                                + "panel.scrollLeft = panel.scrollWidth; return panel.scrollLeft")
                         .asInt())
                 .isGreaterThan(360);
         assertThat(browser.runScript(IS_FIRST_NAME_VISIBLE).asBoolean()).isTrue();
