@@ -56,6 +56,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind with uploads"
           description: "Check the store's errors and bandwidth with 'tierlog status'. Nothing is deleted before its upload."
+      - alert: TierlogRecoveryPoint
+        expr: tierlog_recovery_point_seconds > 30
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has acknowledged records that are not in the bucket after {{ $value | humanizeDuration }}"
+          description: "Check the store and the controllers with 'tierlog status'. Only the brokers' disks hold those records."
       - alert: TierlogDiskFullSoon
         expr: tierlog_tiering_time_until_full_seconds < 2 * 3600
         for: 5m

@@ -161,7 +161,7 @@ function createBrokerRow(broker) {
     createNumberCell(`${usage.leaderCount} of ${usage.replicaCount}`),
     ...['producedBytes', 'sentBytes', 'uploadedBytes'].map((name) => createNumberCell(formatRate(computeRate(broker, name)))),
     createNumberCell(formatBytes(backlogBytes)),
-    createNumberCell(formatDuration(usage.uploadLagMs)),
+    createNumberCell(`${formatDuration(usage.uploadLagMs)} / ${formatDuration(usage.tiering.recoveryPointMs)}`),
     createElement('td', 'capacity', createBar([['both', usedBytes - backlogBytes], ['local', backlogBytes]], capacityBytes),
       `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`),
     createNumberCell(usage.timeUntilFullMs < 0 ? UNKNOWN : formatDuration(usage.timeUntilFullMs)),

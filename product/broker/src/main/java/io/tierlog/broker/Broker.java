@@ -88,7 +88,8 @@ public final class Broker {
                 this::distributeImage,
                 this::distributeAssignments);
         this.bucket = new IdentifiedBucket(objectStore, environment.fatalErrorHandler());
-        this.tiering = new BrokerTiering(environment, config.tiering(), bucket, metadataClient, storage);
+        this.tiering =
+                new BrokerTiering(config.brokerId(), environment, config.tiering(), bucket, metadataClient, storage);
         this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
         this.retainedCopies = new RetainedCopies(
                 environment.disk(),
@@ -111,7 +112,16 @@ public final class Broker {
                     retainedCopies,
                     tiering.getDiskBudget(),
                     config.replicationCompression());
-            shards.add(new Shard(index, config, environment, loop, logStore, shardTiering, replication, fetchMemory));
+            shards.add(new Shard(
+                    index,
+                    config,
+                    environment,
+                    loop,
+                    logStore,
+                    shardTiering,
+                    replication,
+                    fetchMemory,
+                    new ShardTailAccess(loop, logStore, tiering)));
         }
         List<ValidationLane> validationLanes = ValidationLane.createLanes(environment.threads(), shards.size());
         shards.forEach(shard -> logServices.add(
@@ -262,6 +272,7 @@ public final class Broker {
         latestImage = image;
         health.updateImage(image, changes);
         bucket.applyImage(image);
+        tiering.getTailUploader().updateImage(image, brokerEpoch);
         if (registered) {
             logServices.forEach(
                     service -> service.getEventLoop().execute(() -> service.applyImage(image, changes, brokerEpoch)));

@@ -11,6 +11,7 @@ import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.transaction.OpenTransaction;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.replication.PartitionReplication;
@@ -34,6 +35,7 @@ final class Replica implements PartitionReplication.Listener {
     private final TransactionRouter transactionRouter;
     private final LocalLog log;
     private final PartitionTiering tiering;
+    private final ShardTailAccess tail;
     private final PartitionReplication replication;
     private final ServedPartition served;
     private @Nullable PartitionWriter writer;
@@ -48,7 +50,8 @@ final class Replica implements PartitionReplication.Listener {
             PartitionTiering tiering,
             LocalLog log,
             Topic topic,
-            Partition partition) {
+            Partition partition,
+            ShardTailAccess tail) {
         this.brokerId = brokerId;
 
         this.clock = environment.clock();
@@ -57,6 +60,7 @@ final class Replica implements PartitionReplication.Listener {
         this.transactionRouter = transactionRouter;
         this.log = log;
         this.tiering = tiering;
+        this.tail = tail;
         this.replication = shardReplication.openLog(log, topic, partition, this);
         this.served = new ServedPartition(
                 brokerId,
@@ -155,7 +159,17 @@ final class Replica implements PartitionReplication.Listener {
 
     @Override
     public void onLeadershipStarted(PartitionLeader leader) {
-        writer = new PartitionWriter(clock, loop, served, log, tiering, leader, transactionRouter, appendQueue);
+        writer = new PartitionWriter(
+                clock,
+                loop,
+                served,
+                log,
+                tiering,
+                leader,
+                transactionRouter,
+                appendQueue,
+                tail.getUploads()
+                        .openCursor(log, leader.getLeaderEpoch(), served.getRemoteLog(), tiering::closeSegmentBelow));
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
     }
@@ -209,6 +223,11 @@ final class Replica implements PartitionReplication.Listener {
     @Override
     public CompletableFuture<byte[]> readRemoteProducerSnapshot() {
         return tiering.readRemoteProducerSnapshot();
+    }
+
+    @Override
+    public CompletableFuture<Long> replayTail(MetadataImage image, long endOffset) {
+        return tail.replayTail(image, log, endOffset);
     }
 
     private ReadablePartition createReadablePartition(Partition partition) {

@@ -49,6 +49,7 @@ final class Shard implements PartitionLookup {
     private final EventLoop loop;
     private final LogStore logStore;
     private final ShardTiering tiering;
+    private final ShardTailAccess tail;
     private final ShardReplication replication;
     private final AppendQueue appendQueue;
     private final ShardReads reads;
@@ -70,7 +71,8 @@ final class Shard implements PartitionLookup {
             LogStore logStore,
             ShardTiering tiering,
             ShardReplication replication,
-            FetchMemory fetchMemory) {
+            FetchMemory fetchMemory,
+            ShardTailAccess tail) {
         this.index = index;
         this.shardCount = config.shardCount();
         this.brokerId = config.brokerId();
@@ -78,6 +80,7 @@ final class Shard implements PartitionLookup {
         this.loop = loop;
         this.logStore = logStore;
         this.tiering = tiering;
+        this.tail = tail;
         this.replication = replication;
         this.localTransactionRequests = new LocalTransactionRequests(this::getImage);
         this.transactionRouter =
@@ -190,6 +193,7 @@ final class Shard implements PartitionLookup {
         image = newImage;
         replication.updateImage(newImage, brokerEpoch);
         tiering.updateImage(newImage);
+        tail.getUploads().updateImage(newImage);
         logStore.setClusterTimeMs(newImage.clusterTimeMs());
         logStore.setFirstTrackedProducerId(newImage.firstTrackedProducerId());
         if (previousImage == null) {
@@ -278,7 +282,8 @@ final class Shard implements PartitionLookup {
                 tiering.openTieredLog(log, replication.getPeerReads()::readBatches),
                 log,
                 topic,
-                partition);
+                partition,
+                tail);
     }
 
     private void deleteReplica(PartitionId partitionId) {

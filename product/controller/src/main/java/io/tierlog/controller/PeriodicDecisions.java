@@ -97,6 +97,7 @@ final class PeriodicDecisions {
     private void decideTick(EntryBuilder entry) {
         entry.advanceClusterTime(clusterClock.advanceTime());
         entry.recordCommittedLogs();
+        entry.getTailDecisions().evaluateStreams();
         entry.purgeDueDeletions();
         entry.growOffsetsTopic();
         if (entry.getImage().brokers().keySet().stream().anyMatch(detector::isLongUnavailable)) {

@@ -47,15 +47,17 @@ public record TailStreams(
                 .toList();
     }
 
+    /** Returns the latest position of a partition in the sealed streams. It was committed. */
+    public LogPosition findSealedEnd(PartitionId partitionId) {
+        return listSealedExtents(partitionId).stream()
+                .map(TailExtent::end)
+                .max(Comparator.naturalOrder())
+                .orElse(LogPosition.EMPTY);
+    }
+
     /** Returns the exclusive offset up to which the sealed streams continue a log that ends at {@code logEndOffset}. */
     public long findReplayEndOffset(PartitionId partitionId, long logEndOffset) {
-        long endOffset = logEndOffset;
-        for (TailExtent extent : listSealedExtents(partitionId)) {
-            if (extent.startOffset() <= endOffset) {
-                endOffset = Math.max(endOffset, extent.end().endOffset());
-            }
-        }
-        return endOffset;
+        return TailExtent.findContiguousEndOffset(listSealedExtents(partitionId), logEndOffset);
     }
 
     /** Returns whether the objects of every stream below {@code streamIdLimit}, an earlier {@link #nextStreamId}, are deleted. */

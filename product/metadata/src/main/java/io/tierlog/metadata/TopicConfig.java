@@ -30,7 +30,8 @@ public record TopicConfig(
         long timestampBeforeMaxMs,
         long timestampAfterMaxMs,
         @AddedField @Nullable CompactionConfig compaction,
-        @AddedField @Nullable CompressionConfig compression) {
+        @AddedField @Nullable CompressionConfig compression,
+        @AddedField boolean remoteAckEnabled) {
     /** The upper limit of {@code max.message.bytes}: the largest batch that a broker stores. */
     public static final int MAX_MESSAGE_BYTES_LIMIT = 16 << 20;
 

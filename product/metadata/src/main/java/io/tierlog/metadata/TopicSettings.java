@@ -44,6 +44,7 @@ final class TopicSettings {
             new Definition("segment.bytes", INT, Integer.toString(256 << 20), atLeast(64 << 10)),
             new Definition(
                     "segment.ms", LONG, Long.toString(Duration.ofMinutes(15).toMillis()), atLeast(1)),
+            new Definition("remote.ack.enable", BOOLEAN, "false", ANY_VALUE),
             new Definition("segment.jitter.ms", LONG, "0", atLeast(0)),
             new Definition(
                     "retention.ms", LONG, Long.toString(Duration.ofDays(180).toMillis()), atLeast(-1)),
@@ -150,7 +151,8 @@ final class TopicSettings {
                 getNumber("message.timestamp.before.max.ms"),
                 getNumber("message.timestamp.after.max.ms"),
                 hasCleanupPolicy("compact") ? createCompactionConfig() : null,
-                createCompressionConfig());
+                createCompressionConfig(),
+                Boolean.parseBoolean(getValue("remote.ack.enable")));
     }
 
     private boolean hasCleanupPolicy(String policy) {

@@ -34,7 +34,8 @@ class TopicConfigTest {
                         Long.MAX_VALUE,
                         Long.MAX_VALUE,
                         null,
-                        null));
+                        null,
+                        false));
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.TailRecovery;
@@ -62,6 +63,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
 
         /** Returns the producer state at the remote end offset, for a leader that starts there. */
         CompletableFuture<byte[]> readRemoteProducerSnapshot();
+
+        /** Appends the records of tail objects below {@code endOffset}, until the result is cancelled, and returns the log's end offset. */
+        CompletableFuture<Long> replayTail(MetadataImage image, long endOffset);
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(PartitionReplication.class);
@@ -395,7 +399,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     }
 
     /**
-     * Starts to upload the log if a recovery has chosen it. Returns false if a suffix that the recovery skips
+     * Starts to upload the log if a recovery has chosen it. Returns false if tail objects must be replayed, or a suffix that the recovery skips
      * must be retained and cut first; the role then starts again.
      */
     private boolean prepareRecoveryUpload(PartitionState state) {
@@ -404,21 +408,18 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             return true;
         }
         long endOffset = recovery.gap().startOffset();
+        LogPosition replayStart =
+                compareLog().findReplayStart(cluster.getImage().tail(), endOffset);
+        if (replayStart != null) {
+            prepareReplay(replayStart, endOffset);
+            return false;
+        }
         LocalSegment lastSegment = log.findSegment(endOffset - 1);
         if (lastSegment != null && lastSegment.getEndOffset() > endOffset) {
             if (!retainIrreplaceableSegments()) {
                 return false;
             }
-            awaitLogChange(
-                    log.truncate(new LogPosition(lastSegment.getEpoch(), endOffset)), this::startRole, failure -> {
-                        LOG.warn(
-                                "Cannot cut partition={} at offset={} for its recovery: {}",
-                                log.getPartitionId(),
-                                endOffset,
-                                failure.toString());
-                        sendReport();
-                        restartRoleLater();
-                    });
+            cutLogForRecovery(new LogPosition(lastSegment.getEpoch(), endOffset));
             return false;
         }
         listener.onOpenSegmentDamaged();
@@ -426,6 +427,68 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         uploadingForRecovery = true;
         listener.onRecoveryUploadStarted(state.leaderEpoch());
         return true;
+    }
+
+    /** Cuts or resets the log to {@code start} and starts the role again, or replays the tail if the log ends there. */
+    private void prepareReplay(LogPosition start, long endOffset) {
+        if (getEndPosition().equals(start)) {
+            replayTail(endOffset);
+            return;
+        }
+        if (!retainIrreplaceableSegments()) {
+            return;
+        }
+        if (start.equals(partition.remoteLog().getEndPosition())) {
+            resumeFromRemoteChain();
+        } else {
+            cutLogForRecovery(start);
+        }
+    }
+
+    private void cutLogForRecovery(LogPosition position) {
+        awaitLogChange(log.truncate(position), this::startRole, failure -> {
+            LOG.warn(
+                    "Cannot cut partition={} at offset={} for its recovery: {}",
+                    log.getPartitionId(),
+                    position.endOffset(),
+                    failure.toString());
+            sendReport();
+            restartRoleLater();
+        });
+    }
+
+    private void replayTail(long endOffset) {
+        LOG.info(
+                "Replaying the offsets [{}, {}) of partition={} from tail objects",
+                log.getEndOffset(),
+                endOffset,
+                log.getPartitionId());
+        Role.ReplayingTail replaying = new Role.ReplayingTail(listener.replayTail(cluster.getImage(), endOffset));
+        role = replaying;
+        loop.handleCompletion(
+                replaying.replay(),
+                reachedOffset -> {
+                    if (!role.equals(replaying)) {
+                        return;
+                    }
+                    role = new Role.Idle();
+                    if (reachedOffset < endOffset) {
+                        LOG.error(
+                                "No readable tail object has offset={} of partition={}; the gap starts there",
+                                reachedOffset,
+                                log.getPartitionId());
+                        controller.sendRequest(new ControllerRequest.ShortenRecovery(
+                                log.getPartitionId(), getState().leaderEpoch(), reachedOffset));
+                        scheduleRetry();
+                    } else {
+                        startRole();
+                    }
+                },
+                failure -> {
+                    if (role.equals(replaying)) {
+                        failFatally(failure);
+                    }
+                });
     }
 
     private void stopRecoveryUpload() {
@@ -481,7 +544,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         awaitLogChange(
                 log.reset(position, producerSnapshot),
                 () -> {
-                    if (partition.state().leaderEpoch() == leaderEpoch) {
+                    if (getState().leaderEpoch() == leaderEpoch && getState().hasWritableLeader()) {
                         startLeader();
                     } else {
                         startRole();
@@ -511,6 +574,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             case Role.Leader(PartitionLeader leader) -> leader.stopLeading();
             case Role.Follower(PartitionFollower follower) -> follower.stopFollowing();
             case Role.ReadingSnapshot reading -> reading.read().cancel(false);
+            case Role.ReplayingTail replaying -> replaying.replay().cancel(false);
             case Role.AwaitingRetry(Timer timer) -> timer.cancel();
             case Role.Idle _, Role.ChangingLog _, Role.Closed _ -> {}
         }

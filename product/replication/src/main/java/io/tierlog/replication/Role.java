@@ -23,6 +23,9 @@ sealed interface Role {
      */
     record ChangingLog() implements Role {}
 
+    /** A recovery appends the records of tail objects to the log. */
+    record ReplayingTail(CompletableFuture<Long> replay) implements Role {}
+
     /** The next role starts when {@code timer} fires or the leader epoch changes. */
     record AwaitingRetry(Timer timer) implements Role {}
 

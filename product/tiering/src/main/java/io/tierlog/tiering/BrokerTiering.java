@@ -14,6 +14,8 @@ import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.scrub.Scrubber;
 import io.tierlog.tiering.segment.EarlyCloseBudget;
+import io.tierlog.tiering.tail.TailReplayer;
+import io.tierlog.tiering.tail.TailUploader;
 import io.tierlog.tiering.upload.ObjectRepair;
 import io.tierlog.tiering.upload.UploadClient;
 import io.tierlog.tiering.upload.UploadResources;
@@ -30,8 +32,11 @@ public final class BrokerTiering {
     private final ColdReads coldReads;
     private final HistoryVerifier verifier;
     private final Scrubber scrubber;
+    private final TailUploader tailUploader;
+    private final TailReplayer tailReplayer;
 
     public BrokerTiering(
+            int brokerId,
             NodeEnvironment environment,
             TieringConfig config,
             ObjectStore store,
@@ -66,6 +71,17 @@ public final class BrokerTiering {
                 coldReads,
                 new ObjectRepair(uploadResources, uploadClient, codec),
                 hasUploadPriority);
+        this.tailUploader = new TailUploader(
+                brokerId,
+                environment,
+                store,
+                health,
+                controller,
+                codec,
+                config.chunkBytes(),
+                config.uploads().getTailObjectBytes());
+        this.tailReplayer = new TailReplayer(
+                brokerId, loop, store, coldReads.createObjectReader("tail-replay"), codec, retryPolicy);
         this.verifier = new HistoryVerifier(store, codec, retryPolicy, loop, coldReads);
         this.components = new PartitionComponents(
                 controller,
@@ -97,6 +113,14 @@ public final class BrokerTiering {
         return shard;
     }
 
+    public TailUploader getTailUploader() {
+        return tailUploader;
+    }
+
+    public TailReplayer getTailReplayer() {
+        return tailReplayer;
+    }
+
     public DiskBudget getDiskBudget() {
         return diskMonitor;
     }
@@ -117,6 +141,7 @@ public final class BrokerTiering {
                 failure == null ? null : failure.message(),
                 failure == null ? -1 : failure.wallClockMs(),
                 failure != null && failure.current(),
-                health.getDamagedObjects());
+                health.getDamagedObjects(),
+                tailUploader.computeRecoveryPointMs());
     }
 }

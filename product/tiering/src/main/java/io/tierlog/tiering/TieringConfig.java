@@ -41,8 +41,10 @@ public record TieringConfig(
         long indexCacheBytes = budget.heap().indexCacheBytes() * 2 / 5;
         long uploadMemoryBytes = Math.clamp(memoryBytes * 3 / 16, 16L * MIB, 512L * MIB);
         long downloadMemoryBytes = Math.clamp(memoryBytes / 8, 8L * MIB, 512L * MIB);
+        // Tail objects take up to half as much as the segment uploads.
         // The remaining sixteenth is for hedged requests and for the buffers of the encoders.
-        long chunkCacheBytes = Math.max(16L * MIB, memoryBytes * 15 / 16 - uploadMemoryBytes - downloadMemoryBytes);
+        long chunkCacheBytes =
+                Math.max(16L * MIB, memoryBytes * 15 / 16 - uploadMemoryBytes * 3 / 2 - downloadMemoryBytes);
         return new TieringConfig(
                 dataDirectory,
                 localCapacityBytes,

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastStoreErrorTimeMs its wall-clock time, or -1
  * @param storeFailing whether no store call has succeeded since
  * @param damagedObjects the keys, at most 100, of committed objects that repeated reads found missing, short or corrupt
+ * @param recoveryPointMs the age of the oldest record that the broker has committed as a leader and that is not in the bucket
  */
 public record TieringStatus(
         long backlogBytes,
@@ -28,12 +29,14 @@ public record TieringStatus(
         @Nullable String lastStoreError,
         long lastStoreErrorTimeMs,
         boolean storeFailing,
-        List<String> damagedObjects) {
+        List<String> damagedObjects,
+        long recoveryPointMs) {
     private static final long MIN_SIGNIFICANT_LAG_MS = 10_000;
 
     /** Returns {@link #timeUntilFullMs}, or -1 while uploads keep up: the backlog then grows only until segments close. */
     public long estimateTimeUntilFullMs(long uploadLagMs) {
-        return uploadLagMs >= MIN_SIGNIFICANT_LAG_MS || diskPressure >= DiskMonitor.UPLOAD_PRIORITY_PRESSURE
+        return Math.max(uploadLagMs, recoveryPointMs) >= MIN_SIGNIFICANT_LAG_MS
+                        || diskPressure >= DiskMonitor.UPLOAD_PRIORITY_PRESSURE
                 ? timeUntilFullMs
                 : -1;
     }

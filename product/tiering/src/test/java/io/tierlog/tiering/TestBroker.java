@@ -104,7 +104,8 @@ final class TestBroker {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        tiering = new BrokerTiering(environment, config, fixture.store.createClient(node), fixture.controller, storage);
+        tiering = new BrokerTiering(
+                0, environment, config, fixture.store.createClient(node), fixture.controller, storage);
         shard = tiering.createShardTiering(loop);
         imageListener = image -> shardLoop.execute(() -> applyImage(image));
         fixture.controller.imageListeners.add(imageListener);

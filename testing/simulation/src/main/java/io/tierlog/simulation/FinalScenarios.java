@@ -204,5 +204,10 @@ final class FinalScenarios {
             }
             simulation.runFor(Duration.ofSeconds(1));
         }
+        if (!simulation.tryRunUntil(
+                () -> checker.getTailCheck().listObjectKeys().isEmpty(), Duration.ofSeconds(60))) {
+            throw new AssertionError("The bucket still has tail objects: "
+                    + checker.getTailCheck().listObjectKeys());
+        }
     }
 }

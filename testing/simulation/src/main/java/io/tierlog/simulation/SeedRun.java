@@ -93,6 +93,10 @@ public final class SeedRun {
         settings.put("segment.bytes", "65536");
         settings.put("segment.ms", cluster.chooseElement(List.of("150", "700", "3000", "900000")));
         settings.put("segment.jitter.ms", "100");
+        // Writes that wait for the store cannot fill the disks during its outage.
+        settings.put(
+                "remote.ack.enable",
+                Boolean.toString(simulation.getSeed() % 4 == 1 && incident != Incident.FULL_DISKS));
         settings.put("local.retention.ms", cluster.chooseElement(List.of("1", "1", "2000", "-2")));
         switch (random.nextInt(6)) {
             case 0 -> settings.put("retention.bytes", "50000");

@@ -81,6 +81,34 @@ class PlantedFaultTest {
         assertThatThrownBy(survivalCheck::checkRecovery).hasMessageContaining("no disk has offset=0");
     }
 
+    @Test
+    void catchesAnEarlyAcknowledgement() {
+        // This topic lacks remote.ack.enable, so its leader acknowledges before the upload.
+        checker.getHistory(partitionId)
+                .setAcknowledgementListener(offset -> checker.getTailCheck()
+                        .checkAcknowledgement(partitionId, checker.getCommits(partitionId), offset));
+
+        assertThatThrownBy(this::produceBatch).hasMessageContaining("Early acknowledgement");
+    }
+
+    @Test
+    void catchesAHoleInTheTail() {
+        simulation.runFor(Duration.ofSeconds(3));
+        produceBatch();
+        simulation.runFor(Duration.ofSeconds(2));
+        simulation
+                .getObjectStore()
+                .getBucket()
+                .removeObject(checker.getTailCheck().listObjectKeys().getFirst());
+
+        assertThatThrownBy(() -> cluster.flushPartition(partitionId, false))
+                .hasMessageContaining("Hole in the tail: no object has offset=0");
+    }
+
+    private void produceBatch() {
+        new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(1);
+    }
+
     private void checkGap(long startOffset, long gapEndOffset) {
         survivalCheck.checkGaps(partitionId, List.of(new OffsetRange(startOffset, gapEndOffset)), Long.MAX_VALUE);
     }

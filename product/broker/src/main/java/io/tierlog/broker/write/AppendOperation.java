@@ -25,6 +25,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     private final boolean useLogAppendTime;
     private final int timeoutMs;
     private final @Nullable TransactionalWrite transaction;
+    private final int sizeBytes;
     private final AppendCallback callback;
     private @Nullable ByteBuf batch;
     private long baseOffset;
@@ -53,6 +54,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
         this.useLogAppendTime = useLogAppendTime;
         this.timeoutMs = timeoutMs;
         this.transaction = transaction;
+        this.sizeBytes = batch.readableBytes();
         this.callback = callback;
     }
 
@@ -99,6 +101,10 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
 
     boolean waitsForIsr() {
         return waitForIsr;
+    }
+
+    int getSizeBytes() {
+        return sizeBytes;
     }
 
     @Nullable

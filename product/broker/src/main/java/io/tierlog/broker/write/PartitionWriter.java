@@ -14,6 +14,7 @@ import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.PartitionTiering;
+import io.tierlog.tiering.tail.TailCursor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,8 @@ public final class PartitionWriter {
     private final AppendQueue appendQueue;
     private final WriteAdmission admission;
     private final PartitionTransactions transactions;
+    private final TailCursor tailCursor;
+    private final RemoteAcknowledgements remoteAcknowledgements;
 
     private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
     private final ArrayDeque<AppendOperation> awaitingSync = new ArrayDeque<>(0);
@@ -48,7 +51,8 @@ public final class PartitionWriter {
             PartitionTiering tiering,
             PartitionLeader leader,
             TransactionRouter transactionRouter,
-            AppendQueue appendQueue) {
+            AppendQueue appendQueue,
+            TailCursor tailCursor) {
         this.loop = loop;
         this.partition = partition;
         this.log = log;
@@ -72,6 +76,9 @@ public final class PartitionWriter {
                     appendBatch(operation);
                     awaitAcknowledgement(operation);
                 });
+        this.tailCursor = tailCursor;
+        this.remoteAcknowledgements = new RemoteAcknowledgements(partition, log, tailCursor);
+        tailCursor.updateMetadata(partition.getRemoteLog(), isRemoteAckEnabled());
     }
 
     public PartitionTransactions getTransactions() {
@@ -95,10 +102,24 @@ public final class PartitionWriter {
                         operation::failAppend)) {
             return;
         }
-        AppendedBatch original = isMarker ? null : log.checkSequence(batch);
+        AppendedBatch original;
+        try {
+            original = isMarker ? null : log.checkSequence(batch);
+        } catch (RequestException refusal) {
+            if (refusal.getError() != Errors.DUPLICATE_SEQUENCE_NUMBER || !waitsForBucket(operation)) {
+                throw refusal;
+            }
+            // Clients take this error for an acknowledgement of the original, which is below the high watermark.
+            operation.releaseBatch();
+            answerAfterUpload(operation, log.getHighWatermark(), () -> operation.failAppend(refusal));
+            return;
+        }
         if (original != null) {
             operation.setAppended(original.baseOffset(), original.endOffset(), original.maxTimestamp(), 0);
             return;
+        }
+        if (!isMarker && waitsForBucket(operation)) {
+            remoteAcknowledgements.requireCapacity();
         }
         int sizeBytes = batch.readableBytes();
         int delayMs = isMarker
@@ -116,17 +137,21 @@ public final class PartitionWriter {
     /** Completes an appended operation when its batch is committed or, without {@code acks=all}, synced here. */
     void awaitAcknowledgement(AppendOperation operation) {
         if (operation.getEndOffset() == 0) {
-            // It is not appended yet, because it awaits its transaction coordinator.
+            // It is not appended, because it awaits its transaction coordinator or the upload of its original.
+            return;
+        }
+        if (waitsForBucket(operation)) {
+            answerAfterUpload(
+                    operation,
+                    operation.getEndOffset(),
+                    () -> operation.completeAppend(partition.getRemoteLog().logStartOffset()));
             return;
         }
         if (operation.getEndOffset() <= log.getHighWatermark()) {
             operation.completeAppend(partition.getRemoteLog().logStartOffset());
             return;
         }
-        if (!tickRequested) {
-            tickRequested = true;
-            appendQueue.requestTick(this);
-        }
+        requestTick();
         if (operation.waitsForIsr()) {
             awaitingCommit.add(operation);
         } else {
@@ -155,6 +180,18 @@ public final class PartitionWriter {
                 _ -> operation.failAppend(partition.createNotLeaderException()));
     }
 
+    /**
+     * Completes on the shard once the records below {@code endOffset} are committed and in the bucket, whatever the topic's settings.
+     * It fails with a retriable {@link RequestException} after {@code timeoutMs}, during a store outage or at the end of the leadership.
+     */
+    public CompletableFuture<Void> awaitBucket(long endOffset, int timeoutMs) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        remoteAcknowledgements.awaitBucket(
+                endOffset, 0, timeoutMs, () -> result.complete(null), result::completeExceptionally);
+        requestTick();
+        return result;
+    }
+
     /** Closes the segment that holds the record before {@code endOffset}, if it is open. */
     public void closeSegmentBelow(long endOffset) {
         tiering.closeSegmentBelow(endOffset);
@@ -173,6 +210,8 @@ public final class PartitionWriter {
     public void acknowledgeCommitted() {
         admission.releaseUncommittedBytes();
         acknowledgeBelow(awaitingCommit, log.getHighWatermark());
+        tailCursor.onCommitted();
+        remoteAcknowledgements.evaluateWaiters();
     }
 
     public void acknowledgeSynced() {
@@ -188,15 +227,19 @@ public final class PartitionWriter {
 
     public void onMetadataChanged() {
 
-        if (!awaitingCommit.isEmpty() && !leader.hasMinimumIsr()) {
-            failOperations(awaitingCommit, admission.createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND));
+        tailCursor.updateMetadata(partition.getRemoteLog(), isRemoteAckEnabled());
+        if (hasWaitingAppends() && !leader.hasMinimumIsr()) {
+            RequestException failure = admission.createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+            failOperations(awaitingCommit, failure);
+            remoteAcknowledgements.failWaitersAbove(log.getHighWatermark(), failure);
         }
     }
 
     void onTick() {
         AppendOperation.expireOperations(awaitingCommit);
         AppendOperation.expireOperations(awaitingSync);
-        tickRequested = !awaitingCommit.isEmpty() || !awaitingSync.isEmpty();
+        remoteAcknowledgements.onTick();
+        tickRequested = hasWaitingAppends();
         if (tickRequested) {
             appendQueue.requestTick(this);
         }
@@ -204,6 +247,7 @@ public final class PartitionWriter {
 
     public void closeWriter() {
         transactions.close();
+        tailCursor.closeCursor();
 
         admission.releaseUncommittedBytes();
         failWaitingAppends();
@@ -211,10 +255,36 @@ public final class PartitionWriter {
 
     /** Fails every waiting acknowledgement, because the next leader may or may not have its batch. */
     public void failWaitingAppends() {
-        if (!awaitingCommit.isEmpty() || !awaitingSync.isEmpty()) {
+        if (hasWaitingAppends()) {
             RequestException failure = partition.createNotLeaderException();
             failOperations(awaitingCommit, failure);
             failOperations(awaitingSync, failure);
+            remoteAcknowledgements.failWaitersAbove(-1, failure);
+        }
+    }
+
+    private boolean hasWaitingAppends() {
+        return !awaitingCommit.isEmpty() || !awaitingSync.isEmpty() || remoteAcknowledgements.hasWaiters();
+    }
+
+    private boolean isRemoteAckEnabled() {
+        return partition.getTopic().config().remoteAckEnabled();
+    }
+
+    private boolean waitsForBucket(AppendOperation operation) {
+        return isRemoteAckEnabled() && operation.waitsForIsr();
+    }
+
+    private void answerAfterUpload(AppendOperation operation, long endOffset, Runnable answer) {
+        remoteAcknowledgements.awaitBucket(
+                endOffset, operation.getSizeBytes(), operation.getTimeoutMs(), answer, operation::failAppend);
+        requestTick();
+    }
+
+    private void requestTick() {
+        if (!tickRequested) {
+            tickRequested = true;
+            appendQueue.requestTick(this);
         }
     }
 

@@ -7,7 +7,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
-import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.SegmentSizes;
 import io.tierlog.tiering.PartitionTiering;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
@@ -125,7 +125,7 @@ final class WriteAdmission {
      * new epoch, so they get only a small part of the disk. One batch is always allowed, whatever its size.
      */
     private void reserveUncommittedBytes(int sizeBytes) {
-        long measuredBytes = estimateUncommittedBytes();
+        long measuredBytes = Math.max(SegmentSizes.estimateBytesFrom(log, log.getHighWatermark()), uncommittedBytes);
         long shardBytes = appendQueue.changeUncommittedBytes(measuredBytes - uncommittedBytes);
         uncommittedBytes = measuredBytes;
         if (shardBytes > 0 && shardBytes + sizeBytes > diskBudget.getUncommittedLimitBytes()) {
@@ -136,21 +136,6 @@ final class WriteAdmission {
         }
         appendQueue.changeUncommittedBytes(sizeBytes);
         uncommittedBytes += sizeBytes;
-    }
-
-    /** The segment that holds the high watermark is counted in proportion to its offsets. */
-    private long estimateUncommittedBytes() {
-        long sizeBytes = 0;
-        for (LocalSegment segment : log.getSegments().reversed()) {
-            long offsetCount = segment.getEndOffset() - Math.max(segment.getStartOffset(), log.getHighWatermark());
-            if (offsetCount <= 0) {
-                break;
-            }
-            sizeBytes += (long) ((double) segment.getSizeBytes()
-                    * offsetCount
-                    / (segment.getEndOffset() - segment.getStartOffset()));
-        }
-        return Math.max(sizeBytes, uncommittedBytes);
     }
 
     private RequestException createStorageException(String reason) {

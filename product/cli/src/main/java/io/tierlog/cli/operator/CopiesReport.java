@@ -40,12 +40,16 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
                     "bucket: further segments, not committed or above a missing one, up to offset %d; a recovery keeps them"
                             .formatted(copies.objectEndOffset() - 1));
         }
+        if (copies.findReplayEndOffset() > copies.getRecoverableEndOffset()) {
+            lines.add("bucket: tail objects up to offset %d; a recovery keeps them"
+                    .formatted(copies.findReplayEndOffset() - 1));
+        }
         copies.copies().forEach(copy -> lines.add("broker %d: %s".formatted(copy.brokerId(), formatCopy(copy))));
         copies.pendingBrokerIds()
                 .forEach(brokerId -> lines.add("broker %d: has not reported its log".formatted(brokerId)));
         copies.unreachableBrokerIds()
                 .forEach(brokerId -> lines.add("broker %d: not running; its disk may hold more".formatted(brokerId)));
-        long gapStartOffset = Math.max(copies.getRecoverableEndOffset(), copies.objectEndOffset());
+        long gapStartOffset = Math.max(copies.findReplayEndOffset(), copies.objectEndOffset());
         lines.add("A recovery keeps %s, and starts the gap at offset %d"
                 .formatted(
                         copies.getRecoverableEndOffset() > copies.remoteEndOffset()

@@ -52,6 +52,7 @@ public final class StatusCommand extends ClientCommand {
                 .formatted(status.clusterId(), status.generation(), status.healthy() ? "healthy" : "needs attention"));
         text.append(formatControllers(status.controllers()))
                 .append(formatSummary(status))
+                .append(formatRecoveryPoint(status.brokers()))
                 .append(formatClocks(status.clocks()))
                 .append(formatProblems(status.problems()));
         text.append('\n').append(formatBrokers(status.brokers()));
@@ -89,6 +90,16 @@ public final class StatusCommand extends ClientCommand {
                 .map(controller ->
                         controller.address() + " " + controller.state().name().toLowerCase(Locale.ROOT))
                 .collect(Collectors.joining(", ", "Controllers: ", "\n"));
+    }
+
+    private static String formatRecoveryPoint(List<ClusterStatus.Broker> brokers) {
+        return brokers.stream()
+                .map(ClusterStatus.Broker::usage)
+                .filter(Objects::nonNull)
+                .map(usage -> usage.tiering().recoveryPointMs())
+                .max(Comparator.naturalOrder())
+                .map(ageMs -> "Recovery point: %s on the brokers that answer\n".formatted(Units.formatDuration(ageMs)))
+                .orElse("");
     }
 
     private static String formatClocks(ClockStatus clocks) {

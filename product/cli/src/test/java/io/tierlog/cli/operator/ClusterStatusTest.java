@@ -101,7 +101,8 @@ class ClusterStatusTest {
                         "AccessDenied",
                         0,
                         storeFailing,
-                        List.of()),
+                        List.of(),
+                        0),
                 List.of(new ReplicaStatus(
                         new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0, 8, 9)),
                 List.of(),

@@ -8,6 +8,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.decision.AbortedUploads;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -44,6 +45,8 @@ public final class BucketJobs {
     private final DeletionJob deletionJob;
     private final BucketMonitor monitor;
     private final AuditArchiver auditArchiver;
+    private final TailSealer tailSealer;
+    private final TailDeletionJob tailDeletionJob;
     private final AbortedUploadSearch abortedUploadSearch;
     private final GenerationCheck generationCheck;
     private final Host host;
@@ -74,6 +77,16 @@ public final class BucketJobs {
                 backoffFactory,
                 publisher::getPublishedIndex);
         this.auditArchiver = new AuditArchiver(loop, worker, store, host, generationCheck, backoffFactory.get());
+        this.tailSealer = new TailSealer(loop, store, metrics, host, generationCheck, backoffFactory);
+        this.tailDeletionJob = new TailDeletionJob(
+                config,
+                loop,
+                store,
+                metrics,
+                host,
+                generationCheck,
+                backoffFactory.get(),
+                publisher::getPublishedIndex);
         this.monitor = new BucketMonitor(loop, worker, store, generationCheck, publisher);
         this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
@@ -82,6 +95,8 @@ public final class BucketJobs {
         publisher.start();
         deletionJob.runBatch();
         monitor.start();
+        tailSealer.sealAbandonedStreams();
+        tailDeletionJob.sweepDueStreams();
     }
 
     /** Returns why this controller cannot use the bucket at present, or null. */
@@ -97,10 +112,22 @@ public final class BucketJobs {
         return switch (request) {
             case ControllerRequest.Attributed<?> attributed -> prepareRequest(attributed.request());
             case ControllerRequest.ConfirmSnapshot _ -> publisher.awaitRequiredChanges();
-            case ControllerRequest.DescribeCopies describe -> searchAbortedUploads(describe.partitionId());
-            case ControllerRequest.RecoverPartition recover -> searchAbortedUploads(recover.partitionId());
+            case ControllerRequest.DescribeCopies describe -> prepareRecovery(describe.partitionId());
+            case ControllerRequest.RecoverPartition recover -> prepareRecovery(recover.partitionId());
             default -> null;
         };
+    }
+
+    private @Nullable CompletableFuture<Void> prepareRecovery(PartitionId partitionId) {
+        CompletableFuture<Void> search = searchAbortedUploads(partitionId);
+        Partition partition = host.getImage().getPartition(partitionId);
+        if (partition == null
+                || partition.state().hasWritableLeader()
+                || host.getImage().tail().listUnsealedStreams(partitionId).isEmpty()) {
+            return search;
+        }
+        CompletableFuture<Void> sealing = tailSealer.sealStreams(partitionId);
+        return search == null ? sealing : CompletableFuture.allOf(search, sealing);
     }
 
     private @Nullable CompletableFuture<Void> searchAbortedUploads(PartitionId partitionId) {
@@ -118,5 +145,8 @@ public final class BucketJobs {
     public void handleRecords(List<MetadataRecord> records) {
         publisher.handleRecords(records);
         auditArchiver.handleRecords(records);
+        if (records.stream().anyMatch(MetadataRecord.TailStreamChanged.class::isInstance)) {
+            tailSealer.sealAbandonedStreams();
+        }
     }
 }

@@ -9,6 +9,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.RestoreState;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Decides what the metadata proves about a reported log, and about the set of reports after a restore. */
 final class CompletenessChecks {
@@ -30,7 +31,8 @@ final class CompletenessChecks {
         RemoteLog remoteLog = change.getRemoteLog();
         LogPosition remoteEnd = remoteLog.getEndPosition();
         LogPosition committedEnd = getCommittedLog(change.getPartitionId()).getEndPosition();
-        if (committedEnd.endOffset() > remoteEnd.endOffset() && position.compareTo(committedEnd) < 0) {
+        if (Stream.of(committedEnd, entry.getImage().tail().findSealedEnd(change.getPartitionId()))
+                .anyMatch(end -> end.endOffset() > remoteEnd.endOffset() && position.compareTo(end) < 0)) {
             return true;
         }
         int resetEpoch = change.getState().resetEpoch();

@@ -204,7 +204,8 @@ final class Elections {
         ReportLog report = getCurrentReport(change, recovery.brokerId());
         PartitionState state = change.getState();
         if (report != null
-                && report.recoverableEndOffset() >= recovery.gap().startOffset()
+                && entry.getImage().tail().findReplayEndOffset(change.getPartitionId(), report.recoverableEndOffset())
+                        >= recovery.gap().startOffset()
                 && state.leaderId() != recovery.brokerId()
                 && state.replicas().contains(recovery.brokerId())) {
             change.electReadOnlyLeader(recovery.brokerId());
@@ -214,6 +215,12 @@ final class Elections {
     }
 
     private void electFromReports(PartitionChange change) {
+        // Every disk may be rolled back, and only the bucket then shows what was acknowledged.
+        if (entry.requireTopic(change.getPartitionId().topicId()).config().remoteAckEnabled()
+                && (entry.listReports(change.getPartitionId()).isEmpty()
+                        || !new TailDecisions(entry).abandonStreams(change.getPartitionId()))) {
+            return;
+        }
         List<ReportLog> reports = new ArrayList<>();
         PartitionState state = change.getState();
         for (int brokerId : state.replicas()) {

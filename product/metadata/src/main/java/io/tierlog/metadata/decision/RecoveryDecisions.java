@@ -2,7 +2,6 @@ package io.tierlog.metadata.decision;
 
 import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 
-import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -17,6 +16,7 @@ import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.metadata.rpc.PartitionCopies.LogCopy;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -54,9 +54,10 @@ final class RecoveryDecisions {
                 Math.max(remoteEndOffset, checks.getCommittedLog(partitionId).endOffset());
         int lastEpoch = entry.listReports(partitionId).stream()
                 .mapToInt(report -> report.position().epoch())
-                .max()
-                .orElse(LogPosition.NO_EPOCH);
+                .reduce(entry.getImage().tail().findSealedEnd(partitionId).epoch(), Math::max);
         List<LogCopy> copies = entry.listReports(partitionId).stream()
+                // Among equal logs the leader's is kept, which spreads the replays over the brokers.
+                .sorted(Comparator.comparing(report -> report.brokerId() != state.leaderId()))
                 .map(report -> describeLog(report, remoteEndOffset, lastEpoch))
                 .toList();
         List<Integer> runningReplicas = entry.filterActiveBrokers(state.replicas());
@@ -67,7 +68,8 @@ final class RecoveryDecisions {
                 copies,
                 removeIds(
                         runningReplicas, copies.stream().map(LogCopy::brokerId).toList()),
-                removeIds(state.replicas(), runningReplicas));
+                removeIds(state.replicas(), runningReplicas),
+                entry.getImage().tail().listSealedExtents(partitionId));
     }
 
     /** A log that lacks the {@code lastEpoch} of another one is known to have missed a leader, so only its proven records count. */
@@ -91,8 +93,14 @@ final class RecoveryDecisions {
                 provenOnly ? describeCopies(partitionId).withoutUnprovenRecords() : describeCopies(partitionId);
         requireLostTail(partitionId, partition.state(), copies);
         requireConfirmation(partitionId, abandonedBrokerIds);
+        if (!new TailDecisions(entry).abandonStreams(partitionId)) {
+            throw new RequestException(
+                    Errors.REPLICA_NOT_AVAILABLE,
+                    "Cannot recover partition %s yet: its tail in the bucket is not sealed; try again"
+                            .formatted(partitionId));
+        }
         RemoteLog log = partition.remoteLog();
-        long uploadEndOffset = DetachedSegments.findUploadEndOffset(log, copies.getRecoverableEndOffset());
+        long uploadEndOffset = DetachedSegments.findUploadEndOffset(log, copies.findReplayEndOffset());
         OffsetRange gap =
                 OffsetReservations.planGap(log, Math.max(uploadEndOffset, DetachedSegments.findEndOffset(log)));
         if (uploadEndOffset == log.endOffset()) {

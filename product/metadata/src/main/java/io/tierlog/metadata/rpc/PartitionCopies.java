@@ -1,6 +1,7 @@
 package io.tierlog.metadata.rpc;
 
 import io.tierlog.common.LogPosition;
+import io.tierlog.metadata.TailExtent;
 import java.util.Comparator;
 import java.util.List;
 
@@ -12,6 +13,7 @@ import java.util.List;
  * @param copies the reported logs, the one that a recovery would keep first
  * @param pendingBrokerIds the running replicas that have not reported yet
  * @param unreachableBrokerIds the replicas whose brokers do not run
+ * @param tailExtents what the tail objects hold, in the order of the start offsets
  */
 public record PartitionCopies(
         long remoteEndOffset,
@@ -19,7 +21,8 @@ public record PartitionCopies(
         long committedEndOffset,
         List<LogCopy> copies,
         List<Integer> pendingBrokerIds,
-        List<Integer> unreachableBrokerIds) {
+        List<Integer> unreachableBrokerIds,
+        List<TailExtent> tailExtents) {
     /** One broker's log; see {@link ControllerRequest.ReportLog}. */
     public record LogCopy(int brokerId, LogPosition position, long recoverableEndOffset, long provenEndOffset) {}
 
@@ -41,11 +44,17 @@ public record PartitionCopies(
                                 copy.brokerId(), copy.position(), copy.provenEndOffset(), copy.provenEndOffset()))
                         .toList(),
                 pendingBrokerIds,
-                unreachableBrokerIds);
+                unreachableBrokerIds,
+                tailExtents);
     }
 
     /** Returns the offset up to which the remote chain and the kept log are contiguous. */
     public long getRecoverableEndOffset() {
         return copies.isEmpty() ? remoteEndOffset : copies.getFirst().recoverableEndOffset();
+    }
+
+    /** Returns the offset up to which tail objects extend the kept log. */
+    public long findReplayEndOffset() {
+        return TailExtent.findContiguousEndOffset(tailExtents, getRecoverableEndOffset());
     }
 }

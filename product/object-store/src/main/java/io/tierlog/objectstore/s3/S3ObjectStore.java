@@ -39,6 +39,8 @@ public final class S3ObjectStore implements ObjectStore {
     /** The body size assumed for a response whose size is unknown in advance: a small object or a listing. */
     private static final int UNKNOWN_BODY_BYTES = 4 << 20;
 
+    private static final int MAX_CONTENDED_BODY_BYTES = 64;
+
     private final S3Config config;
     private final String bucket;
     private final S3CallExecutor executor;
@@ -275,8 +277,8 @@ public final class S3ObjectStore implements ObjectStore {
     private CompletableFuture<Boolean> writeObject(String key, ByteBuffer body, @Nullable String ifNoneMatch) {
         return executor.submitCall("PutObject", key, config.computeTimeout(body.remaining()), (client, timeout) -> {
             // After a 412, MinIO closes the connection without a Connection: close header, which would fail a later
-            // call.
-            var override = ifNoneMatch == null
+            // call. Only probes, claims and seals expect a 412; tail objects are larger and keep their connection.
+            var override = ifNoneMatch == null || body.remaining() > MAX_CONTENDED_BODY_BYTES
                     ? timeout
                     : timeout.toBuilder().putHeader("Connection", "close").build();
             try {

@@ -8,11 +8,14 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.TailRecovery;
+import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.replication.protocol.EpochHistory;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a local log with the history that the metadata records: the remote chain, and then the committed epochs. */
 public record LogComparison(LocalLog log, Partition partition, CommittedLog committedLog) {
@@ -34,7 +37,21 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
     }
 
     /**
-     * Returns the segments that may hold the last copy of an acknowledged record: those with offsets inside a gap, and
+     * Returns the position from which the sealed streams of {@code tail} complete this log up to {@code endOffset}, or null if
+     * the log needs nothing or they cannot complete it.
+     */
+    public @Nullable LogPosition findReplayStart(TailStreams tail, long endOffset) {
+        LogPosition remoteEnd = partition.remoteLog().getEndPosition();
+        boolean hasMissedLeader =
+                log.getLastEpoch() < tail.findSealedEnd(log.getPartitionId()).epoch();
+        long offset = Math.min(findContinuationEndOffset(), hasMissedLeader ? findProvenEndOffset() : Long.MAX_VALUE);
+        if (offset >= endOffset || tail.findReplayEndOffset(log.getPartitionId(), offset) < endOffset) {
+            return null;
+        }
+        return offset > remoteEnd.endOffset() ? EpochHistory.findPositionAt(log.getEpochs(), offset) : remoteEnd;
+    }
+
+    /** * Returns the segments that may hold the last copy of an acknowledged record: those with offsets inside a gap, and
      * those that the history has replaced although they were committed, or in the course of a recovery.
      */
     List<LocalSegment> listIrreplaceableSegments() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class HealthCheck {
     private static final int MAX_LISTED_PARTITION_COUNT = 5;
     private static final long UPLOAD_LAG_THRESHOLD_MS = 30_000;
+    private static final long RECOVERY_POINT_THRESHOLD_MS = 10_000;
 
     private static final float DISK_PRESSURE_THRESHOLD = 0.5f;
     private static final double GROUP_USAGE_THRESHOLD = 0.5;
@@ -154,6 +155,7 @@ final class HealthCheck {
         checkDiskPressure(name, usage.tiering());
         checkStore(name, usage.tiering());
         checkUploadLag(name, usage);
+        checkRecoveryPoint(name, usage.tiering());
         checkDamagedSegments(name, usage);
         checkGroupCapacity(name, usage);
     }
@@ -228,6 +230,15 @@ final class HealthCheck {
                                             : ", and its disk is full in "
                                                     + Units.formatDuration(usage.timeUntilFullMs())),
                     "Check the store's errors and bandwidth. Nothing is deleted before its upload."));
+        }
+    }
+
+    private void checkRecoveryPoint(String name, TieringStatus tiering) {
+        if (tiering.recoveryPointMs() >= RECOVERY_POINT_THRESHOLD_MS) {
+            problems.add(new Problem(
+                    "%s has a recovery point of %s: the records that it has acknowledged since are not all in the bucket"
+                            .formatted(name, Units.formatDuration(tiering.recoveryPointMs())),
+                    "Check the store and the controllers. Until then, only the brokers' disks hold those records."));
         }
     }
 

@@ -47,7 +47,7 @@ class OperatorProtocolTest {
                 1,
                 10,
                 5,
-                new TieringStatus(1, 2, 3, 0.5f, false, -1, "timeout", 4, true, List.of("key")),
+                new TieringStatus(1, 2, 3, 0.5f, false, -1, "timeout", 4, true, List.of("key"), 0),
                 List.of(new ReplicaStatus(partitionId, true, 1, 2, 3, 4, 5, 6, 7, 8, 9)),
                 List.of(3),
                 List.of(new GroupLag("billing", "events", 8, 9)),

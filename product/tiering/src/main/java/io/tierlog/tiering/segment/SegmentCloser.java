@@ -37,8 +37,8 @@ public final class SegmentCloser {
     /** A shorter {@code segment.ms} is applied exactly. */
     private static final long MIN_STAGGERED_SEGMENT_MS = 120_000;
 
-    /** Keeps the deadline of an effectively infinite {@code segment.ms} from overflowing. */
-    private static final long MAX_LIFETIME_MS = Duration.ofDays(36_500).toMillis();
+    /** An open segment keeps the tail objects of all partitions of its leader in the bucket. */
+    private static final long MAX_LIFETIME_MS = Duration.ofMinutes(30).toMillis();
 
     private final Clock clock;
     private final RandomGenerator random;

@@ -17,4 +17,9 @@ public record UploadConfig(int partBytes, long memoryBytes, int recentEntryCount
         checkMinimum("recentEntryCount", recentEntryCount, 1);
         checkMinimum("pageEntryCount", pageEntryCount, 1);
     }
+
+    /** Returns the size limit of a tail object. One is written while the next is collected, both in addition to {@code memoryBytes}. */
+    public long getTailObjectBytes() {
+        return Math.min(memoryBytes / 4, 64 << 20);
+    }
 }

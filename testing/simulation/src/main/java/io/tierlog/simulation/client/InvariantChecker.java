@@ -16,6 +16,7 @@ import io.tierlog.simulation.check.CommitHistory;
 import io.tierlog.simulation.check.CompactionCheck;
 import io.tierlog.simulation.check.RetentionCheck;
 import io.tierlog.simulation.check.SurvivalCheck;
+import io.tierlog.simulation.check.TailCheck;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import io.tierlog.storage.LocalLog;
@@ -55,6 +56,7 @@ public final class InvariantChecker {
     private final SimulatedCluster cluster;
     private final SimulatedBucket bucket;
     private final SurvivalCheck survivalCheck;
+    private final TailCheck tailCheck;
     private final Map<PartitionId, Observation> observations = new LinkedHashMap<>();
     private final Map<String, RemoteSegment> committedSegments = new HashMap<>();
     private MetadataImage checkedImage = MetadataImage.EMPTY;
@@ -62,6 +64,7 @@ public final class InvariantChecker {
     public InvariantChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.survivalCheck = new SurvivalCheck(cluster);
+        this.tailCheck = new TailCheck(cluster);
         this.bucket = cluster.getSimulation().getObjectStore().getBucket();
         cluster.getSimulation().addEventHook(this::checkInvariants);
         bucket.addDeletionListener(this::checkDeletion);
@@ -75,6 +78,12 @@ public final class InvariantChecker {
     private Observation createObservation(PartitionId partitionId) {
         Observation observation = new Observation(partitionId, bucket);
         survivalCheck.addPartition(partitionId, observation.commits);
+        observation.history.setAcknowledgementListener(endOffset -> {
+            if (cluster.getImage().getPartition(partitionId) != null
+                    && getConfig(observation).remoteAckEnabled()) {
+                tailCheck.checkAcknowledgement(partitionId, observation.commits, endOffset);
+            }
+        });
         return observation;
     }
 
@@ -103,6 +112,10 @@ public final class InvariantChecker {
 
     public CompactionCheck getCompactionCheck(PartitionId partitionId) {
         return Objects.requireNonNull(observations.get(partitionId)).compaction;
+    }
+
+    public TailCheck getTailCheck() {
+        return tailCheck;
     }
 
     public SurvivalCheck getSurvivalCheck() {
@@ -166,6 +179,7 @@ public final class InvariantChecker {
             if (partition != previous) {
                 observation.commits.observeRemoteLog(partition.remoteLog());
                 recordGaps(observation, partition.remoteLog());
+                tailCheck.checkObjects(observation.history.getPartitionId(), observation.commits);
             }
             if (partition != previous || observation.commits.getEndOffset() != observation.checkedOffset) {
                 checkDurability(observation, partition);
@@ -218,6 +232,7 @@ public final class InvariantChecker {
                     partitionId,
                     lostRanges,
                     checkedImage.getCommittedLog(partitionId).endOffset());
+            lostRanges.forEach(gap -> tailCheck.checkGap(partitionId, gap));
             lostRanges.forEach(observation.history::addGap);
         }
         newGaps.forEach(observation.commits::addGap);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What clients have been told about one partition. Each method throws {@link AssertionError} on a contradiction. */
@@ -27,6 +28,7 @@ public final class PartitionHistory {
     private long deletableEndOffset;
     private int discontinuityCount;
     private boolean split;
+    private LongConsumer acknowledgementListener = _ -> {};
 
     public PartitionHistory(PartitionId partitionId) {
         this.partitionId = partitionId;
@@ -178,5 +180,14 @@ public final class PartitionHistory {
         if (!condition) {
             throw new AssertionError(messageFormat.formatted(arguments) + " (partition=" + partitionId + ")");
         }
+    }
+
+    /** Sets the check of the exclusive end offset of each batch that is acknowledged with {@code acks=all}. */
+    public void setAcknowledgementListener(LongConsumer listener) {
+        acknowledgementListener = listener;
+    }
+
+    void observeAcknowledgement(long endOffset) {
+        acknowledgementListener.accept(endOffset);
     }
 }

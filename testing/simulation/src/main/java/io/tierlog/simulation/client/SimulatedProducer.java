@@ -164,6 +164,7 @@ public final class SimulatedProducer {
             for (int index = 0; index < batch.recordCount(); index++) {
                 history.observeRecord(baseOffset + index, batch.firstRecordId() + index);
             }
+            history.observeAcknowledgement(baseOffset + batch.recordCount());
         }
         // The protocol layer orders the responses of a connection; here, one that overtakes another causes a retry.
         if (!batch.equals(pendingBatches.peekFirst())) {

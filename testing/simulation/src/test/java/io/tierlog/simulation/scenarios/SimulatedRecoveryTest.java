@@ -123,22 +123,25 @@ class SimulatedRecoveryTest extends SimulatedScenarioFixture {
 
     @RepeatedTest(SEED_COUNT)
     void readerReachesTheEndOfTheReservedGapWithoutALaterWrite() {
+        long lostOffset = produceWithoutTailObjects();
+        long gapEndOffset = lostOffset + RemoteLog.MIN_RESERVED_OFFSET_COUNT;
         eraseReplicas();
         recoverPartition();
         simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(getRemoteLog().gaps()).containsExactly(new OffsetRange(0, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
+        assertThat(getRemoteLog().gaps()).containsExactly(new OffsetRange(lostOffset, gapEndOffset));
         ByteBuf records = simulation
-                .await(startFetch("reader", 3, Duration.ofSeconds(5)))
+                .await(startFetch("reader", lostOffset + 3, Duration.ofSeconds(5)))
                 .getFirst()
                 .records();
-        assertThat(RecordBatches.findEndOffset(records)).isEqualTo(RemoteLog.MIN_RESERVED_OFFSET_COUNT);
+        assertThat(RecordBatches.findEndOffset(records)).isEqualTo(gapEndOffset);
         assertThat(RecordBatches.getRecordCount(records, records.readerIndex())).isZero();
         records.release();
     }
 
     @RepeatedTest(SEED_COUNT)
     void recoveryBesideIsolatedReplicasNeedsAConfirmationAndRetainsTheirRecords() {
+        produceWithoutTailObjects();
         List<SimulatedBroker> isolatedBrokers = listReplicas();
         SimulatedBroker successor = cluster.getBrokers().stream()
                 .filter(broker -> !isolatedBrokers.contains(broker))

@@ -9,6 +9,8 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.simulatedio.SimulatedNetwork;
 import io.tierlog.simulatedio.SimulatedObjectStore;
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulatedio.StoreCall;
+import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.PartitionHistory;
 import io.tierlog.simulation.client.SimulatedConsumer;
@@ -170,5 +172,17 @@ abstract class SimulatedScenarioFixture {
                             return reads;
                         },
                         maxWait.plusSeconds(5));
+    }
+
+    /** Makes the store refuse tail objects, but not seals, and writes records that only the disks then have. Returns their first offset. */
+    long produceWithoutTailObjects() {
+        simulation.runFor(Duration.ofSeconds(2));
+        long startOffset = checker.getCommits(partitionId).getEndOffset();
+        store.setFaultInjector(call ->
+                call.operation() == StoreCall.Operation.PUT && call.key().startsWith("tail/") && call.sizeBytes() > 0
+                        ? StoreFault.UNAVAILABLE
+                        : StoreFault.NONE);
+        producer.produceBatches(10);
+        return startOffset;
     }
 }

@@ -115,7 +115,7 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
         long endOffset = getLog(leader).getEndOffset();
         SimulatedDisk.Snapshot oldDisk = firstFollower.getNode().getDisk().takeSnapshot();
         crashAndAwaitRemoval(secondFollower);
-        producer.produceBatches(10);
+        produceWithoutTailObjects();
         simulation.runFor(Duration.ofSeconds(1));
         changeDisks(List.of(leader, firstFollower), broker -> {
             if (broker.equals(leader)) {
@@ -152,6 +152,7 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
 
     @RepeatedTest(SEED_COUNT)
     void retainsTheRecordsOfDisksThatReturnAfterARecovery() {
+        produceWithoutTailObjects();
         detachDisks();
         awaitReadOnlyElection();
         operator.repeatUntil(

@@ -35,8 +35,10 @@ class GapReaderTest {
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
         clients.produceValues(PARTITION, VALUES);
         clients.flushTopic(PARTITION.topic());
+        RecoveryData.refuseTailObjects(CLUSTER);
         clients.produceValues(PARTITION, List.of("lost"));
         CLUSTER.eraseNodes(CLUSTER.listNodes(NodeName.Kind.BROKER));
+        CLUSTER.getStoreFaults().setRules();
         CLUSTER.startNodes();
         Conditions.waitUntil(
                 "the partition is read-only",

@@ -29,7 +29,7 @@ class OffsetReservationTest {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 1));
         cluster.getStoreFaults()
-                .setRules(FaultRule.injectFault(Fault.SERVER_ERROR).withUriPattern("/data/"));
+                .setRules(FaultRule.injectFault(Fault.SERVER_ERROR).withUriPattern("/(data|tail)/"));
         long recordCount = RemoteLog.MIN_RESERVED_OFFSET_COUNT + 1000;
         try (var producer = clients.createProducer(Map.of("batch.size", 500_000, "linger.ms", 50))) {
             ProducerRecord<String, String> record = new ProducerRecord<>(PARTITION.topic(), 0, 1L, null, "");

@@ -30,10 +30,12 @@ class ReturningDisksTest extends DiskSwapFixture {
     @Test
     void retainsTheRecordsOfDisksThatReturnAfterARecovery() throws Exception {
         startCluster(3);
+        RecoveryData.refuseTailObjects(cluster);
         produceValues(1000);
         List<String> skippedValues = List.copyOf(expectedValues);
         expectedValues.clear();
         startWithoutVolumes();
+        cluster.getStoreFaults().setRules();
         recoverAndVerify();
 
         mountDisk(1, "volume");
@@ -53,10 +55,12 @@ class ReturningDisksTest extends DiskSwapFixture {
         cluster.startNodes();
         clients.waitForFullIsr(PARTITION.topic());
         killAndAwaitRemoval(3);
+        RecoveryData.refuseTailObjects(cluster);
         clients.produceValues(PARTITION, RecoveryData.createValues(1000, 3000));
         // The leader reports its high watermark periodically, and no request shows when the controller has it.
         Thread.sleep(Duration.ofSeconds(3));
         killBrokers(1, 2);
+        cluster.getStoreFaults().setRules();
 
         eraseBrokers(1);
         mountDisk(2, "backup");

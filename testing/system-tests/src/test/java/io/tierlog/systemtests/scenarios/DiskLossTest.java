@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.systemtests.harness.Conditions;
@@ -49,7 +51,7 @@ class DiskLossTest extends ScenarioFixture {
         traffic.produceRecords(PARTITION, 5 * SEGMENT_RECORD_COUNT);
         clients.flushTopic(TOPIC);
         long remoteEndOffset = history.getEndOffset(PARTITION);
-        bucket.blockUploads();
+        bucket.setRules(FaultRule.injectFault(Fault.THROTTLE).withUriPattern("/(data|tail)/"));
         traffic.produceRecords(PARTITION, 20);
         long lostEndOffset = history.getEndOffset(PARTITION);
         cluster.eraseNodes(view.listBrokers());

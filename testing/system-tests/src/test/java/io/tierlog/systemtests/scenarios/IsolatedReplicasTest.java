@@ -87,7 +87,7 @@ class IsolatedReplicasTest {
         assertThat(records.findValuesAsText("offset")).containsExactly("1", "2");
         assertThat(connectedClients.produceValues(PARTITION, List.of("resumed")).getFirst())
                 .isGreaterThan(2);
-        assertThat(connectedClients.readValues(PARTITION)).containsExactly("uploaded", "resumed");
+        assertThat(connectedClients.readValues(PARTITION)).containsExactly("uploaded", "before", "resumed");
     }
 
     private static CommandResult recoverPartition(String address, String... options) throws Exception {

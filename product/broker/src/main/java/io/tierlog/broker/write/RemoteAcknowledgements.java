@@ -1,0 +1,122 @@
+package io.tierlog.broker.write;
+
+import io.tierlog.broker.partition.ServedPartition;
+import io.tierlog.common.RequestException;
+import io.tierlog.replication.protocol.TickQueue;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.tiering.tail.TailCursor;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The answers of one partition's leader that wait until records are in the bucket. Owned by the shard's event loop. */
+final class RemoteAcknowledgements {
+    /** The share of a shard's request memory that these answers may hold, so that a slow store delays no other topic. */
+    private static final long MAX_SHARD_BYTES = 32 << 20;
+
+    /** The estimated memory of a waiting request besides its batch. */
+    private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+    private record Waiter(
+            long endOffset,
+            long arrivalIndex,
+            int sizeBytes,
+            long deadlineTick,
+            Runnable onStored,
+            Consumer<RequestException> onFailure) {}
+
+    private final ServedPartition partition;
+    private final LocalLog log;
+    private final TailCursor cursor;
+
+    private final PriorityQueue<Waiter> waiters =
+            new PriorityQueue<>(1, Comparator.comparingLong(Waiter::endOffset).thenComparingLong(Waiter::arrivalIndex));
+    private long arrivalCount;
+    private long tickCount;
+
+    RemoteAcknowledgements(ServedPartition partition, LocalLog log, TailCursor cursor) {
+        this.partition = partition;
+        this.log = log;
+        this.cursor = cursor;
+
+        cursor.setListener(this::evaluateWaiters);
+    }
+
+    /** Throws a retriable refusal if a new batch could not be acknowledged soon. */
+    void requireCapacity() {
+        boolean isStalled = cursor.isStalled();
+        if (isStalled || cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES) {
+            throw new RequestException(
+                    Errors.KAFKA_STORAGE_ERROR,
+                    "%s has remote.ack.enable=true and accepts no writes, because %s"
+                            .formatted(
+                                    partition,
+                                    isStalled
+                                            ? "its leader cannot write to the object store"
+                                            : "too many writes wait for the object store"));
+        }
+    }
+
+    /** Runs {@code onStored} once the records below {@code endOffset} are committed and in the bucket. */
+    void awaitBucket(
+            long endOffset, int batchBytes, int timeoutMs, Runnable onStored, Consumer<RequestException> onFailure) {
+        long deadlineTick = tickCount + 1 + Math.ceilDiv(Math.max(timeoutMs, 1), TickQueue.TICK_INTERVAL.toMillis());
+        Waiter waiter = new Waiter(
+                endOffset, arrivalCount++, batchBytes + REQUEST_OVERHEAD_BYTES, deadlineTick, onStored, onFailure);
+        waiters.add(waiter);
+        cursor.changeWaitingBytes(waiter.sizeBytes());
+        evaluateWaiters();
+    }
+
+    boolean hasWaiters() {
+        return !waiters.isEmpty();
+    }
+
+    /** Answers the waiters whose records are in the bucket, and starts the upload for the committed others. */
+    void evaluateWaiters() {
+        while (!waiters.isEmpty() && waiters.element().endOffset() <= log.getHighWatermark()) {
+            if (!cursor.isInBucket(waiters.element().endOffset())) {
+                cursor.requestUpload();
+                return;
+            }
+            Waiter waiter = waiters.remove();
+            cursor.changeWaitingBytes(-waiter.sizeBytes());
+            waiter.onStored().run();
+        }
+    }
+
+    /** Ends the waits that have timed out. A stall ends all, because each delays the later responses on its connection. */
+    void onTick() {
+        tickCount++;
+        boolean isStalled = hasWaiters() && cursor.isStalled();
+        Predicate<Waiter> isExpired = waiter -> isStalled || waiter.deadlineTick() <= tickCount;
+        if (hasWaiters() && waiters.stream().anyMatch(isExpired)) {
+            failWaiters(
+                    isExpired,
+                    new RequestException(
+                            Errors.REQUEST_TIMED_OUT,
+                            "The batch for %s is appended, but has not reached the object store in time"
+                                    .formatted(partition)));
+        }
+    }
+
+    /** Fails the waiters whose records are not below {@code offset}. */
+    void failWaitersAbove(long offset, RequestException failure) {
+        failWaiters(waiter -> waiter.endOffset() > offset, failure);
+    }
+
+    private void failWaiters(Predicate<Waiter> condition, RequestException failure) {
+        List<Waiter> failedWaiters = waiters.stream()
+                .filter(condition)
+                .sorted(Comparator.comparingLong(Waiter::arrivalIndex))
+                .toList();
+        waiters.removeIf(condition);
+        for (Waiter waiter : failedWaiters) {
+            cursor.changeWaitingBytes(-waiter.sizeBytes());
+            waiter.onFailure().accept(failure);
+        }
+    }
+}

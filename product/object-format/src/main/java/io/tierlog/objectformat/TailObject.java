@@ -1,0 +1,170 @@
+package io.tierlog.objectformat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.Decoder;
+import io.tierlog.common.format.IdCodec;
+import io.tierlog.metadata.TailExtent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+
+/**
+ * The index at the start of a tail object. The sections follow it without padding, in the order of {@code sections}.
+ *
+ * @param streamExtents the records in this and all earlier objects of the stream, except those that were known to be redundant.
+ *     The last object therefore describes the whole stream
+ */
+public record TailObject(List<TailExtent> streamExtents, List<TailSection> sections) {
+    private static final BlobFormat FORMAT = new BlobFormat("Tail object", 0x544C544F, 1);
+    private static final int PAYLOAD_LENGTH_INDEX = 2 * Integer.BYTES;
+    private static final int EXTENT_BYTES = 40;
+    private static final int SECTION_BYTES = EXTENT_BYTES + 4 * Integer.BYTES;
+
+    /** The index of a broker that leads 150 partitions fits into the first read. */
+    private static final int FIRST_READ_BYTES = 16 << 10;
+
+    /** Returns a new buffer with the object. The {@code blocks} of each partition are in offset order. */
+    public static ByteBuf encodeObject(
+            ByteBufAllocator allocator, TailKey key, List<TailExtent> streamExtents, List<TailBlock> blocks) {
+        List<List<TailBlock>> sections = groupSections(blocks);
+        ByteBuf payload = Unpooled.buffer().writeLong(key.streamId()).writeLong(key.sequence());
+        payload.writeInt(streamExtents.size());
+        streamExtents.forEach(extent -> writeExtent(payload, extent));
+        payload.writeInt(sections.size());
+        for (List<TailBlock> section : sections) {
+            TailBlock first = section.getFirst();
+            CRC32C checksum = new CRC32C();
+            section.forEach(block -> checksum.update(block.encoded().nioBuffer()));
+            writeExtent(
+                    payload,
+                    new TailExtent(
+                            first.partitionId(),
+                            first.startOffset(),
+                            section.getLast().end()));
+            payload.writeInt(first.leaderEpoch())
+                    .writeInt(sumStoredBytes(section))
+                    .writeInt(section.stream().mapToInt(TailBlock::sizeBytes).sum())
+                    .writeInt((int) checksum.getValue());
+        }
+        byte[] index = FORMAT.encode(ByteBufUtil.getBytes(payload));
+        ByteBuf object = allocator.buffer(index.length + sumStoredBytes(blocks)).writeBytes(index);
+        sections.forEach(section ->
+                section.forEach(block -> object.writeBytes(block.encoded().slice())));
+        return object;
+    }
+
+    /** Downloads and verifies the index of the object {@code key}, which has {@code objectBytes} and is not a seal. */
+    public static CompletableFuture<TailObject> readIndex(ObjectReader reader, String key, long objectBytes) {
+        return reader.readRange(key, 0, (int) Math.min(objectBytes, FIRST_READ_BYTES), ByteBufUtil::getBytes)
+                .thenCompose(prefix -> {
+                    try {
+                        int indexBytes = readIndexSize(Unpooled.wrappedBuffer(prefix), key, objectBytes);
+                        return indexBytes <= prefix.length
+                                ? CompletableFuture.completedFuture(
+                                        decodeIndex(Unpooled.wrappedBuffer(prefix), key, objectBytes))
+                                : reader.readRange(
+                                        key, 0, indexBytes, response -> decodeIndex(response, key, objectBytes));
+                    } catch (IOException e) {
+                        return CompletableFuture.failedFuture(e);
+                    }
+                });
+    }
+
+    /** Verifies the index in {@code prefix}, the first bytes of an object of {@code objectBytes}. */
+    public static TailObject decodeIndex(ByteBuf prefix, String key, long objectBytes) throws IOException {
+        int indexBytes = readIndexSize(prefix, key, prefix.readableBytes());
+        return Decoder.decodeBlob(
+                FORMAT, ByteBufUtil.getBytes(prefix, prefix.readerIndex(), indexBytes), key, input -> {
+                    String source = "Tail object " + key;
+                    TailKey expectedKey = Objects.requireNonNull(TailKey.parseKey(key), key);
+                    Fields.checkEqual(source, "streamId", input.readLong(), expectedKey.streamId());
+                    Fields.checkEqual(source, "sequence", input.readLong(), expectedKey.sequence());
+                    List<TailExtent> extents = new ArrayList<>();
+                    for (int count = Decoder.readCount(input, "extentCount", EXTENT_BYTES); count > 0; count--) {
+                        extents.add(readExtent(input));
+                    }
+                    List<TailSection> sections = new ArrayList<>();
+                    long position = indexBytes;
+                    for (int count = Decoder.readCount(input, "sectionCount", SECTION_BYTES); count > 0; count--) {
+                        TailSection section = new TailSection(
+                                key,
+                                readExtent(input),
+                                input.readInt(),
+                                position,
+                                input.readInt(),
+                                input.readInt(),
+                                input.readInt());
+                        if (section.storedBytes() < 1 || section.sizeBytes() > TailSection.MAX_SIZE_BYTES) {
+                            throw new CorruptDataException(
+                                    "%s has a section with invalid sizes: %s".formatted(source, section));
+                        }
+                        sections.add(section);
+                        position += section.storedBytes();
+                    }
+                    Fields.checkEqual(source, "sizeBytes", objectBytes, position);
+                    return new TailObject(extents, sections);
+                });
+    }
+
+    private static int readIndexSize(ByteBuf prefix, String key, long maxBytes) throws CorruptDataException {
+        long indexBytes = BlobFormat.OVERHEAD_BYTES
+                + (prefix.readableBytes() < BlobFormat.OVERHEAD_BYTES
+                        ? 0
+                        : prefix.getUnsignedInt(prefix.readerIndex() + PAYLOAD_LENGTH_INDEX));
+        if (indexBytes > Math.min(maxBytes, Integer.MAX_VALUE)) {
+            throw new CorruptDataException("Tail object %s is damaged: indexBytes=%d exceeds sizeBytes=%d"
+                    .formatted(key, indexBytes, maxBytes));
+        }
+        return (int) indexBytes;
+    }
+
+    private static List<List<TailBlock>> groupSections(List<TailBlock> blocks) {
+        List<List<TailBlock>> sections = new ArrayList<>();
+        TailBlock previous = null;
+        int sectionBytes = 0;
+        for (TailBlock block : blocks.stream()
+                .sorted(Comparator.comparing(TailBlock::partitionId))
+                .toList()) {
+            if (previous == null
+                    || !previous.partitionId().equals(block.partitionId())
+                    || previous.leaderEpoch() != block.leaderEpoch()
+                    || previous.end().endOffset() != block.startOffset()
+                    || sectionBytes >= TailSection.TARGET_BYTES) {
+                sections.add(new ArrayList<>());
+                sectionBytes = 0;
+            }
+            sections.getLast().add(block);
+            sectionBytes += block.sizeBytes();
+            previous = block;
+        }
+        return sections;
+    }
+
+    private static int sumStoredBytes(List<TailBlock> blocks) {
+        return blocks.stream()
+                .mapToInt(block -> block.encoded().readableBytes())
+                .sum();
+    }
+
+    private static void writeExtent(ByteBuf output, TailExtent extent) {
+        IdCodec.writePartitionId(output, extent.partitionId());
+        output.writeLong(extent.startOffset())
+                .writeInt(extent.end().epoch())
+                .writeLong(extent.end().endOffset());
+    }
+
+    private static TailExtent readExtent(ByteBuf input) {
+        return new TailExtent(
+                IdCodec.readPartitionId(input), input.readLong(), new LogPosition(input.readInt(), input.readLong()));
+    }
+}

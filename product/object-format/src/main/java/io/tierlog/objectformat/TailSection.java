@@ -1,0 +1,51 @@
+package io.tierlog.objectformat;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.Checksums;
+import io.tierlog.common.format.Decoder;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.metadata.TailExtent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The blocks of one partition that one ranged read of a tail object returns. Their offsets are contiguous.
+ *
+ * @param leaderEpoch the epoch of the leader that uploaded them
+ * @param sizeBytes the size of their uncompressed batches
+ * @param checksum the CRC32C of the {@code storedBytes} at {@code position}
+ */
+public record TailSection(
+        String key, TailExtent extent, int leaderEpoch, long position, int storedBytes, int sizeBytes, int checksum) {
+    /** A section ends with the block that reaches this uncompressed size. */
+    static final int TARGET_BYTES = 1 << 20;
+
+    static final int MAX_SIZE_BYTES = TARGET_BYTES + RecordBatches.MAX_BATCH_BYTES;
+
+    /** Downloads and verifies the blocks. */
+    public CompletableFuture<List<TailBlock.Batches>> readBlocks(ObjectReader reader, BlockCodec codec) {
+        return reader.readRange(key, position, storedBytes, response -> decodeBlocks(response, codec));
+    }
+
+    /** Verifies the readable bytes of {@code stored}, which are those of this section. */
+    public List<TailBlock.Batches> decodeBlocks(ByteBuf stored, BlockCodec codec) throws IOException {
+        String source = "The section at position=%d of key=%s".formatted(position, key);
+        Fields.checkEqual(source, "checksum", Checksums.computeCrc32c(stored.nioBuffer()), checksum);
+        return Decoder.decodeAll("tail section", stored, input -> {
+            List<TailBlock.Batches> blocks = new ArrayList<>();
+            long offset = extent.startOffset();
+            int remainingBytes = sizeBytes;
+            while (input.isReadable()) {
+                TailBlock.Batches block = TailBlock.decodeBlock(codec, input, remainingBytes, key);
+                Fields.checkEqual(source, "startOffset", block.startOffset(), offset);
+                offset = block.end().endOffset();
+                remainingBytes -= block.content().readableBytes();
+                blocks.add(block);
+            }
+            Fields.checkEqual(source, "endOffset", offset, extent.end().endOffset());
+            return blocks;
+        });
+    }
+}

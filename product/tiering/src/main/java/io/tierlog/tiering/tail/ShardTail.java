@@ -1,0 +1,165 @@
+package io.tierlog.tiering.tail;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.storage.LocalLog;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/** The cursors of one shard's leaders. A partition whose committed records are in the bucket costs nothing. Owned by the shard's event loop. */
+public final class ShardTail {
+    private final EventLoop loop;
+    private final TailUploader uploader;
+    private final TailResources resources;
+    private final SnapshotConfirmations confirmations;
+    private final Set<TailCursor> cursors = new LinkedHashSet<>();
+    private final Set<TailCursor> unpublishedCursors = new LinkedHashSet<>();
+
+    /** The cursors with committed records that are not in the bucket, in the order in which they are collected. */
+    private final SequencedSet<TailCursor> activeCursors = new LinkedHashSet<>();
+
+    private final Set<TailCursor> urgentCursors = new LinkedHashSet<>();
+    private MetadataImage image = MetadataImage.EMPTY;
+    private long waitingBytes;
+    private volatile OptionalLong oldestCommitNanos = OptionalLong.empty();
+
+    ShardTail(EventLoop loop, TailUploader uploader, TailResources resources, ControllerClient controller) {
+        this.loop = loop;
+        this.uploader = uploader;
+        this.resources = resources;
+        this.confirmations = new SnapshotConfirmations(loop, controller, this::resumePublishedCursors);
+    }
+
+    /** Passes each new image, before the changes of single partitions. */
+    public void updateImage(MetadataImage newImage) {
+        image = newImage;
+    }
+
+    /** Starts to upload the tail of a new leader. {@code segmentCloser} closes the segment below its argument, if that is open. */
+    public TailCursor openCursor(LocalLog log, int leaderEpoch, RemoteLog remoteLog, LongConsumer segmentCloser) {
+        LogPosition confirmedEnd = image.tail().confirmedEnds().getOrDefault(log.getPartitionId(), LogPosition.EMPTY);
+        TailCursor cursor = new TailCursor(
+                this, log, leaderEpoch, remoteLog, confirmedEnd, segmentCloser, confirmations.requireRound());
+        cursors.add(cursor);
+        unpublishedCursors.add(cursor);
+        return cursor;
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Returns when the oldest record that is not in the bucket was committed. Thread-safe. */
+    OptionalLong getOldestCommitNanos() {
+        return oldestCommitNanos;
+    }
+
+    /** Notes a commit of {@code cursor}, and returns its time. */
+    long activateCursor(TailCursor cursor) {
+        long nowNanos = resources.clock().getMonotonicNanos();
+        activeCursors.add(cursor);
+        if (oldestCommitNanos.isEmpty()) {
+            oldestCommitNanos = OptionalLong.of(nowNanos);
+            uploader.requestCollection(false);
+        }
+        return nowNanos;
+    }
+
+    void requestUpload(TailCursor cursor) {
+        if (urgentCursors.add(cursor) && urgentCursors.size() == 1) {
+            uploader.requestCollection(true);
+        }
+    }
+
+    long changeWaitingBytes(long changeBytes) {
+        waitingBytes += changeBytes;
+        return waitingBytes;
+    }
+
+    boolean isStalled() {
+        return uploader.isStalled();
+    }
+
+    long requireSnapshot(TailCursor cursor) {
+        unpublishedCursors.add(cursor);
+        return confirmations.requireRound();
+    }
+
+    boolean isConfirmed(long round) {
+        return confirmations.isConfirmed(round);
+    }
+
+    void removeCursor(TailCursor cursor) {
+        cursors.remove(cursor);
+        unpublishedCursors.remove(cursor);
+        activeCursors.remove(cursor);
+        urgentCursors.remove(cursor);
+    }
+
+    /** Encodes about {@code maxBytes} of new batches, first those for which acknowledgements wait, and with {@code urgentOnly} no others. */
+    CompletableFuture<TailCollection.Result> collectBlocks(long maxBytes, boolean urgentOnly) {
+        ArrayDeque<TailCursor> queue = new ArrayDeque<>(urgentCursors);
+        urgentCursors.clear();
+        if (!urgentOnly) {
+            updateCommitMarks();
+            queue.addAll(activeCursors);
+        }
+        return new TailCollection(loop, resources, queue, maxBytes, this::deferCursor).collectBlocks();
+    }
+
+    void confirmBlocks(List<TailCollection.CollectedBlock> blocks) {
+        blocks.forEach(collected ->
+                collected.cursor().confirmOffsets(collected.block().end().endOffset()));
+        updateCommitMarks();
+    }
+
+    void rewindCursors() {
+        activeCursors.forEach(TailCursor::rewindCollection);
+    }
+
+    void closeSegments() {
+        List.copyOf(cursors).forEach(TailCursor::closeSegment);
+    }
+
+    /** Lets the other cursors go first in the next collection. */
+    private void deferCursor(TailCursor cursor) {
+        if (activeCursors.contains(cursor)) {
+            activeCursors.addLast(cursor);
+        }
+    }
+
+    private void updateCommitMarks() {
+        OptionalLong oldestNanos = OptionalLong.empty();
+        for (Iterator<TailCursor> iterator = activeCursors.iterator(); iterator.hasNext(); ) {
+            OptionalLong commitNanos = iterator.next().updateCommitMarks();
+            if (commitNanos.isEmpty()) {
+                iterator.remove();
+            } else if (oldestNanos.isEmpty() || commitNanos.getAsLong() - oldestNanos.getAsLong() < 0) {
+                oldestNanos = commitNanos;
+            }
+        }
+        oldestCommitNanos = oldestNanos;
+    }
+
+    private void resumePublishedCursors() {
+        for (TailCursor cursor :
+                unpublishedCursors.stream().filter(TailCursor::isPublished).toList()) {
+            unpublishedCursors.remove(cursor);
+            cursor.notifyListener();
+            if (cursor.hasCollectableRecords()) {
+                // These records have already waited for a snapshot, or on the previous leader.
+                requestUpload(cursor);
+            }
+        }
+    }
+}

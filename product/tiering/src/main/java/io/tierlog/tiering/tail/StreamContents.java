@@ -1,0 +1,92 @@
+package io.tierlog.tiering.tail;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.TailExtent;
+import io.tierlog.objectformat.TailBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The records that one stream's objects hold, from which its broker derives the trims. Owned by the uploader's event loop. */
+final class StreamContents {
+    /** The objects below {@code endSequence} hold no needed record outside {@code extents}. */
+    private record Checkpoint(long endSequence, List<TailExtent> extents) {}
+
+    /** With more, every second checkpoint is dropped, which only delays trims. */
+    private static final int MAX_CHECKPOINT_COUNT = 32;
+
+    private final long streamId;
+    private final NavigableMap<PartitionId, List<TailExtent>> extentsByPartition = new TreeMap<>();
+    private final List<Checkpoint> checkpoints = new ArrayList<>();
+    private Checkpoint confirmed = new Checkpoint(0, List.of());
+    private long checkpointDistance = 1;
+    private long trimSequence;
+
+    StreamContents(long streamId) {
+        this.streamId = streamId;
+    }
+
+    long getStreamId() {
+        return streamId;
+    }
+
+    long getNextSequence() {
+        return confirmed.endSequence();
+    }
+
+    List<TailExtent> getConfirmedExtents() {
+        return confirmed.extents();
+    }
+
+    /** Adds the blocks of the next object, and returns its {@link TailObject#streamExtents}. */
+    List<TailExtent> addObject(List<TailBlock> blocks, MetadataImage image) {
+        extentsByPartition
+                .values()
+                .removeIf(extents -> extents.removeIf(extent -> extent.isRedundant(image)) && extents.isEmpty());
+        for (TailBlock block : blocks) {
+            List<TailExtent> extents = extentsByPartition.computeIfAbsent(block.partitionId(), _ -> new ArrayList<>());
+            TailExtent last = extents.isEmpty() ? null : extents.getLast();
+            if (last == null
+                    || block.startOffset() < last.startOffset()
+                    || block.startOffset() > last.end().endOffset()) {
+                extents.add(new TailExtent(block.partitionId(), block.startOffset(), block.end()));
+            } else if (block.end().compareTo(last.end()) > 0) {
+                extents.set(extents.size() - 1, new TailExtent(block.partitionId(), last.startOffset(), block.end()));
+            }
+        }
+        return extentsByPartition.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Records that the store has the object for which {@link #addObject} returned {@code extents}. */
+    void confirmObject(List<TailExtent> extents) {
+        confirmed = new Checkpoint(confirmed.endSequence() + 1, extents);
+        if (confirmed.endSequence() % checkpointDistance == 0) {
+            checkpoints.add(confirmed);
+        }
+        if (checkpoints.size() > MAX_CHECKPOINT_COUNT) {
+            checkpointDistance *= 2;
+            checkpoints.removeIf(checkpoint -> checkpoint.endSequence() % checkpointDistance != 0);
+        }
+    }
+
+    /** Returns the sequence below which {@code image}, or an earlier image, makes every object redundant. */
+    long advanceTrim(MetadataImage image) {
+        if (isRedundant(confirmed, image)) {
+            trimSequence = confirmed.endSequence();
+            checkpoints.clear();
+        }
+        while (!checkpoints.isEmpty() && isRedundant(checkpoints.getFirst(), image)) {
+            trimSequence = checkpoints.removeFirst().endSequence();
+        }
+        if (checkpoints.size() < MAX_CHECKPOINT_COUNT / 4) {
+            checkpointDistance = Math.max(1, checkpointDistance / 2);
+        }
+        return trimSequence;
+    }
+
+    private static boolean isRedundant(Checkpoint checkpoint, MetadataImage image) {
+        return checkpoint.extents().stream().allMatch(extent -> extent.isRedundant(image));
+    }
+}

@@ -1,0 +1,169 @@
+package io.tierlog.tiering.tail;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.objectformat.TailBlock;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.SegmentSizes;
+import io.tierlog.storage.TailRange;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One pass over the cursors of a shard. The shard's event loop only copies batches, in short tasks; workers compress them. */
+final class TailCollection {
+    record CollectedBlock(TailCursor cursor, TailBlock block) {}
+
+    /** {@code hasRemainder} means that another pass would find more at once. */
+    record Result(List<CollectedBlock> blocks, boolean hasRemainder) {}
+
+    private record CopiedRange(TailCursor cursor, boolean startsSegment, ByteBuf batches) {}
+
+    private static final int BLOCKS_PER_TASK = 2;
+    private static final int BLOCKS_PER_DISK_READ = 4;
+
+    private final EventLoop loop;
+    private final TailResources resources;
+    private final ArrayDeque<TailCursor> queue;
+    private final Consumer<TailCursor> visitListener;
+    private final List<CompletableFuture<List<CollectedBlock>>> encodings = new ArrayList<>();
+    private final Set<TailCursor> readingCursors = new HashSet<>();
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+    private long remainingBytes;
+    private boolean hasRemainder;
+
+    /** {@code visitListener} receives each cursor that has used a part of {@code maxBytes}. */
+    TailCollection(
+            EventLoop loop,
+            TailResources resources,
+            ArrayDeque<TailCursor> queue,
+            long maxBytes,
+            Consumer<TailCursor> visitListener) {
+        this.loop = loop;
+        this.resources = resources;
+        this.queue = queue;
+        this.remainingBytes = maxBytes;
+        this.visitListener = visitListener;
+    }
+
+    CompletableFuture<Result> collectBlocks() {
+        copyNextRanges();
+        return result;
+    }
+
+    private void copyNextRanges() {
+        List<CopiedRange> ranges = new ArrayList<>();
+        long taskEndBytes = Math.max(0, remainingBytes - (long) BLOCKS_PER_TASK * resources.blockBytes());
+        while (remainingBytes > taskEndBytes && !queue.isEmpty()) {
+            TailCursor cursor = queue.removeFirst();
+            if (cursor.hasCollectableRecords() && !readingCursors.contains(cursor)) {
+                copyRange(cursor, ranges);
+            }
+        }
+        if (!ranges.isEmpty()) {
+            encodings.add(resources
+                    .encoder()
+                    .submit(() -> ranges.stream().map(this::encodeRange).toList()));
+        }
+        if (remainingBytes > 0 && !queue.isEmpty()) {
+            loop.execute(this::copyNextRanges);
+            return;
+        }
+        hasRemainder |= queue.stream().anyMatch(TailCursor::hasCollectableRecords);
+        loop.handleCompletion(
+                CompletableFuture.allOf(encodings.toArray(CompletableFuture<?>[]::new)),
+                _ -> result.complete(new Result(
+                        encodings.stream()
+                                .flatMap(encoding -> encoding.resultNow().stream())
+                                .toList(),
+                        hasRemainder)),
+                result::completeExceptionally);
+    }
+
+    private void copyRange(TailCursor cursor, List<CopiedRange> ranges) {
+        LocalLog log = cursor.getLog();
+        long offset = cursor.getCollectedEndOffset();
+        LocalSegment segment = log.findSegment(offset);
+        if (segment == null) {
+            // After a restore, the remote chain ends below the log until the evicted segments are attached.
+            return;
+        }
+        TailRange range = log.findTailRange(offset, log.getHighWatermark(), resources.blockBytes());
+        if (range != null) {
+            ByteBuf batches = resources.allocator().buffer(range.getSizeBytes());
+            range.copyTo(batches);
+            ranges.add(new CopiedRange(cursor, offset == segment.getStartOffset(), batches));
+            cursor.markCollected(range.getEndOffset());
+            remainingBytes -= batches.readableBytes();
+            visitListener.accept(cursor);
+            queue.addLast(cursor);
+            return;
+        }
+        long backlogBytes = SegmentSizes.estimateBytesFrom(log, offset)
+                - SegmentSizes.estimateBytesFrom(log, log.getHighWatermark());
+        if (backlogBytes > 2 * resources.objectBytes()) {
+            // The segment uploads take such a backlog once and in parallel, and the cursor follows the remote end
+            // offset.
+            cursor.closeSegment();
+        } else if (!segment.isDamaged()) {
+            int readBytes = BLOCKS_PER_DISK_READ * resources.blockBytes();
+            remainingBytes -= Math.clamp(backlogBytes, 1, readBytes);
+            visitListener.accept(cursor);
+            readRange(cursor, segment, offset, readBytes);
+        }
+    }
+
+    private void readRange(TailCursor cursor, LocalSegment segment, long offset, int maxBytes) {
+        long limitOffset = cursor.getLog().getHighWatermark();
+        boolean startsSegment = offset == segment.getStartOffset();
+        CompletableFuture<List<CollectedBlock>> encoding = new CompletableFuture<>();
+        encodings.add(encoding);
+        readingCursors.add(cursor);
+        loop.handleCompletion(
+                cursor.getLog()
+                        .openSegment(segment, offset + 1)
+                        .thenCompose(reader -> resources
+                                .diskReader()
+                                .submit(() -> encodeRange(new CopiedRange(
+                                        cursor,
+                                        startsSegment,
+                                        reader.readBatches(
+                                                offset, Math.min(limitOffset, reader.getEndOffset()), maxBytes))))),
+                collected -> {
+                    cursor.markCollected(collected.block().end().endOffset());
+                    hasRemainder |= collected.block().end().endOffset() < limitOffset;
+                    encoding.complete(List.of(collected));
+                },
+                error -> {
+                    if (error instanceof IOException) {
+                        // The log reports the failure, and the next pass looks the offset up again.
+                        encoding.complete(List.of());
+                    } else {
+                        encoding.completeExceptionally(error);
+                    }
+                });
+    }
+
+    private CollectedBlock encodeRange(CopiedRange range) {
+        TailCursor cursor = range.cursor();
+        try {
+            return new CollectedBlock(
+                    cursor,
+                    TailBlock.encodeBlock(
+                            resources.codec(),
+                            resources.allocator(),
+                            cursor.getLog().getPartitionId(),
+                            cursor.getLeaderEpoch(),
+                            range.startsSegment(),
+                            range.batches()));
+        } finally {
+            range.batches().release();
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.tierlog.tiering.tail;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.LocalSegment;
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+
+/**
+ * How far the committed records of one partition are in the bucket, in one leader epoch. Owned by the shard's event loop.
+ */
+public final class TailCursor {
+    /** Further commits join the last mark, which overstates their age. */
+    private static final int MAX_MARK_COUNT = 32;
+
+    /** The records below {@code endOffset} that no earlier mark has were committed at or after {@code commitNanos}. */
+    private record CommitMark(long endOffset, long commitNanos) {}
+
+    private final ShardTail shard;
+    private final LocalLog log;
+    private final int leaderEpoch;
+    private final LongConsumer segmentCloser;
+    private final ArrayDeque<CommitMark> marks = new ArrayDeque<>(0);
+    private Runnable listener = () -> {};
+    private RemoteLog remoteLog;
+    private boolean remoteAckEnabled;
+
+    /** The records below it are in segment objects, or in tail objects that the store has confirmed. */
+    private long storedEndOffset;
+
+    /** The records below it are stored, or on their way into the current stream. */
+    private long collectedEndOffset;
+
+    /** The round of {@link SnapshotConfirmations} after which a restore finds the stored records. */
+    private long requiredRound;
+
+    private boolean hasUnmarkedCommit;
+    private long unmarkedCommitNanos;
+    private boolean closed;
+
+    TailCursor(
+            ShardTail shard,
+            LocalLog log,
+            int leaderEpoch,
+            RemoteLog remoteLog,
+            LogPosition confirmedEnd,
+            LongConsumer segmentCloser,
+            long requiredRound) {
+        this.shard = shard;
+        this.log = log;
+        this.leaderEpoch = leaderEpoch;
+        this.remoteLog = remoteLog;
+        this.segmentCloser = segmentCloser;
+        this.requiredRound = requiredRound;
+        // After an unnoticed rollback of every disk, this log may have other records below the confirmed end.
+        LocalSegment segment = log.findSegment(confirmedEnd.endOffset() - 1);
+        boolean isInLog = segment != null && segment.getEpoch() == confirmedEnd.epoch();
+        this.storedEndOffset = Math.max(remoteLog.endOffset(), isInLog ? confirmedEnd.endOffset() : 0);
+        this.collectedEndOffset = storedEndOffset;
+    }
+
+    /** Sets the task that runs whenever {@link #isInBucket} may hold for more offsets. */
+    public void setListener(Runnable newListener) {
+        listener = newListener;
+    }
+
+    /** Reports a higher high watermark. It is on the hot path. */
+    public void onCommitted() {
+        if (!hasUnmarkedCommit && log.getHighWatermark() > storedEndOffset) {
+            hasUnmarkedCommit = true;
+            unmarkedCommitNanos = shard.activateCursor(this);
+        }
+    }
+
+    /** Passes the partition's current remote chain and its setting {@code remote.ack.enable}. */
+    public void updateMetadata(RemoteLog newRemoteLog, boolean isRemoteAckEnabled) {
+        // A restore from an older snapshot would find a hole where uploads were skipped, or elect without reading the
+        // tail.
+        boolean maySkipUploads =
+                Math.min(newRemoteLog.endOffset(), newRemoteLog.getObsoleteEndOffset()) > remoteLog.endOffset();
+        if (maySkipUploads || (isRemoteAckEnabled && !remoteAckEnabled)) {
+            requiredRound = shard.requireSnapshot(this);
+        }
+        remoteLog = newRemoteLog;
+        remoteAckEnabled = isRemoteAckEnabled;
+        confirmOffsets(newRemoteLog.endOffset());
+    }
+
+    /** Returns whether the records below {@code endOffset} survive the loss of every disk, those of the controllers included. */
+    public boolean isInBucket(long endOffset) {
+        return endOffset <= storedEndOffset && isPublished();
+    }
+
+    /** Starts the upload of the committed records at once, because an acknowledgement waits for it. */
+    public void requestUpload() {
+        shard.requestUpload(this);
+    }
+
+    /** Changes and returns the bytes of the requests that wait for the bucket, in all partitions of the shard. */
+    public long changeWaitingBytes(long changeBytes) {
+        return shard.changeWaitingBytes(changeBytes);
+    }
+
+    /** Returns whether the broker has been unable to write its tail for several seconds. */
+    public boolean isStalled() {
+        return shard.isStalled();
+    }
+
+    /** Ends the uploads, at the end of the leadership. */
+    public void closeCursor() {
+        closed = true;
+        shard.removeCursor(this);
+    }
+
+    LocalLog getLog() {
+        return log;
+    }
+
+    int getLeaderEpoch() {
+        return leaderEpoch;
+    }
+
+    long getCollectedEndOffset() {
+        return collectedEndOffset;
+    }
+
+    boolean isPublished() {
+        return shard.isConfirmed(requiredRound);
+    }
+
+    boolean hasCollectableRecords() {
+        return !closed && collectedEndOffset < log.getHighWatermark() && isPublished();
+    }
+
+    void markCollected(long endOffset) {
+        collectedEndOffset = Math.max(collectedEndOffset, endOffset);
+    }
+
+    /** Collects the unconfirmed records again, for another stream. */
+    void rewindCollection() {
+        collectedEndOffset = storedEndOffset;
+    }
+
+    /** Makes the segment uploads take all committed records. */
+    void closeSegment() {
+        segmentCloser.accept(log.getHighWatermark());
+    }
+
+    void confirmOffsets(long endOffset) {
+        if (endOffset > storedEndOffset) {
+            storedEndOffset = endOffset;
+            markCollected(endOffset);
+            notifyListener();
+        }
+    }
+
+    void notifyListener() {
+        if (!closed) {
+            listener.run();
+        }
+    }
+
+    /** Records the time of the commits since the previous call, and returns that of the oldest record that is not in the bucket. */
+    OptionalLong updateCommitMarks() {
+        if (hasUnmarkedCommit) {
+            hasUnmarkedCommit = false;
+            long commitNanos = marks.size() < MAX_MARK_COUNT
+                    ? unmarkedCommitNanos
+                    : marks.removeLast().commitNanos();
+            marks.add(new CommitMark(log.getHighWatermark(), commitNanos));
+        }
+        while (!marks.isEmpty() && isInBucket(marks.getFirst().endOffset())) {
+            marks.removeFirst();
+        }
+        return marks.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(marks.getFirst().commitNanos());
+    }
+}

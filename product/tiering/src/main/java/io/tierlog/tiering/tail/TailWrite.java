@@ -1,0 +1,90 @@
+package io.tierlog.tiering.tail;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.Backoff;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Timer;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.tiering.health.StoreHealth;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conditional PUT of one tail object, repeated with the same bytes until the key has the object or a seal. A slow attempt is
+ * hedged, because the stream cannot go on without it. Owned by the uploader's event loop.
+ */
+final class TailWrite {
+    private static final int MAX_CONCURRENT_ATTEMPTS = 3;
+    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** An attempt is slow below 20 MB/s. */
+    private static final long HEDGE_DELAY_NANOS_PER_BYTE = 50;
+
+    private final EventLoop loop;
+    private final ObjectStore store;
+    private final StoreHealth health;
+    private final Backoff backoff;
+    private final String key;
+    private final ByteBuf content;
+    private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+    private int runningAttemptCount;
+    private @Nullable Timer timer;
+
+    /** Takes ownership of {@code content}. */
+    TailWrite(EventLoop loop, ObjectStore store, StoreHealth health, Backoff backoff, String key, ByteBuf content) {
+        this.loop = loop;
+        this.store = store;
+        this.health = health;
+        this.backoff = backoff;
+        this.key = key;
+        this.content = content;
+    }
+
+    /** The result is true if the object is stored, and false if the stream has ended. It never fails. */
+    CompletableFuture<Boolean> writeObject() {
+        startAttempt();
+        return result;
+    }
+
+    private void startAttempt() {
+        runningAttemptCount++;
+        if (runningAttemptCount < MAX_CONCURRENT_ATTEMPTS) {
+            long delayNanos = MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_NANOS_PER_BYTE * content.readableBytes();
+            timer = loop.schedule(delayNanos * runningAttemptCount * runningAttemptCount, this::startAttempt);
+        }
+        ByteBuffer bytes = content.retain().nioBuffer();
+        loop.handleCompletion(
+                health.sendWrite(key, () -> store.putObjectIfAbsent(key, bytes))
+                        .thenCompose(isWritten ->
+                                isWritten ? CompletableFuture.completedFuture(true) : checkEarlierAttempt()),
+                isStored -> {
+                    finishAttempt();
+                    if (result.complete(isStored)) {
+                        content.release();
+                    }
+                },
+                _ -> {
+                    finishAttempt();
+                    if (!result.isDone()) {
+                        timer = loop.schedule(backoff.computeNextDelay(), this::startAttempt);
+                    }
+                });
+    }
+
+    private void finishAttempt() {
+        runningAttemptCount--;
+        content.release();
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
+    /** Only this process writes anything but a seal under the key. */
+    private CompletableFuture<Boolean> checkEarlierAttempt() {
+        return health.sendRead(key, () -> store.listObjects(key, null))
+                .thenApply(page ->
+                        page.objects().stream().anyMatch(object -> object.key().equals(key) && object.sizeBytes() > 0));
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.tail;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,108 @@
+package io.tierlog.simulation.check;
+
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.TailExtent;
+import io.tierlog.objectformat.TailObject;
+import io.tierlog.objectformat.TailSection;
+import io.tierlog.simulatedio.SimulatedBucket;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Reads the tail objects from the bucket, without asking a node, and compares them with acknowledgements and gaps. */
+public final class TailCheck {
+    private final SimulatedCluster cluster;
+    private final SimulatedBucket bucket;
+    private final Map<String, List<TailExtent>> extentsByKey = new HashMap<>();
+    private boolean hasAcceptedDamage;
+
+    public TailCheck(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.bucket = cluster.getSimulation().getObjectStore().getBucket();
+    }
+
+    /** Returns the keys of the tail objects, without the seals. */
+    public List<String> listObjectKeys() {
+        return bucket.getKeys().subSet("tail/", "tail0").stream()
+                .filter(key -> Objects.requireNonNull(bucket.findObject(key)).length > 0)
+                .toList();
+    }
+
+    /** Damages an object. Its records no longer count as a copy, and the tail may have a hole from now on. */
+    public void damageObject(String key, int position) {
+        hasAcceptedDamage = true;
+        extentsByKey.put(key, List.of());
+        bucket.corruptObject(key, position);
+    }
+
+    /** Checks that the bucket has every record below {@code endOffset}, as an acknowledgement with {@code remote.ack.enable} states. */
+    public void checkAcknowledgement(PartitionId partitionId, CommitHistory commits, long endOffset) {
+        long storedEndOffset = findStoredEndOffset(partitionId, commits, listExtents(partitionId));
+        if (endOffset > storedEndOffset || commits.skipGaps(endOffset - 1) >= endOffset) {
+            throw new AssertionError(
+                    "Early acknowledgement: endOffset=%d is acknowledged, but the bucket ends at offset=%d with gaps=%s (partition=%s)"
+                            .formatted(endOffset, storedEndOffset, commits.getGaps(), partitionId));
+        }
+    }
+
+    /** Checks that the tail objects continue the remote chain without a hole, and only with committed records. */
+    public void checkObjects(PartitionId partitionId, CommitHistory commits) {
+        List<TailExtent> extents = listExtents(partitionId);
+        long storedEndOffset = findStoredEndOffset(partitionId, commits, extents);
+        for (TailExtent extent : extents) {
+            if (extent.startOffset() > storedEndOffset && !hasAcceptedDamage) {
+                throw new AssertionError(
+                        "Hole in the tail: no object has offset=%d, below %s".formatted(storedEndOffset, extent));
+            }
+            if (!commits.isCommitted(extent.end().endOffset() - 1, extent.end().epoch())) {
+                throw new AssertionError("A tail object has the uncommitted records " + extent);
+            }
+        }
+    }
+
+    /** Checks that no tail object has the first record of a gap that a recovery has just recorded. */
+    public void checkGap(PartitionId partitionId, OffsetRange gap) {
+        long endOffset = TailExtent.findContiguousEndOffset(listExtents(partitionId), gap.startOffset());
+        if (endOffset > gap.startOffset()) {
+            throw new AssertionError(
+                    "A surviving copy was given up: gap=%s, but tail objects reach offset=%d (partition=%s)"
+                            .formatted(gap, endOffset, partitionId));
+        }
+    }
+
+    private long findStoredEndOffset(PartitionId partitionId, CommitHistory commits, List<TailExtent> extents) {
+        RemoteLog log = cluster.getPartition(partitionId).remoteLog();
+        long segmentEndOffset = log.detachedSegments().stream()
+                .mapToLong(RemoteSegment::endOffset)
+                .reduce(log.endOffset(), Math::max);
+        return TailExtent.findContiguousEndOffset(extents, commits.skipObsoleteOffsets(segmentEndOffset));
+    }
+
+    private List<TailExtent> listExtents(PartitionId partitionId) {
+        return listObjectKeys().stream()
+                .flatMap(key -> extentsByKey.computeIfAbsent(key, this::readExtents).stream())
+                .filter(extent -> extent.partitionId().equals(partitionId))
+                .sorted(Comparator.comparingLong(TailExtent::startOffset))
+                .toList();
+    }
+
+    private List<TailExtent> readExtents(String key) {
+        byte[] object = Objects.requireNonNull(bucket.findObject(key));
+        try {
+            return TailObject.decodeIndex(Unpooled.wrappedBuffer(object), key, object.length).sections().stream()
+                    .map(TailSection::extent)
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package io.tierlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulatedio.StoreCall;
+import io.tierlog.simulatedio.StoreFault;
+import io.tierlog.simulation.client.SimulatedProducer;
+import io.tierlog.simulation.fault.Operator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** The tail in the bucket: what the loss of every disk costs, and what the objects cost. */
+class SimulatedTailTest extends SimulatedScenarioFixture {
+    private static final Duration RECOVERY_POINT = Duration.ofSeconds(2);
+
+    @RepeatedTest(SEED_COUNT)
+    void losesAtMostTwoSecondsWithEveryDisk(RepetitionInfo repetition) {
+        startCluster();
+        producer.startProducing(Duration.ofMillis(100));
+        simulation.runFor(Duration.ofSeconds(2));
+        if (repetition.getCurrentRepetition() % 4 < 2) {
+            leader.getNode().crash();
+        }
+        simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(2_000)));
+        long requiredEndOffset = getCommittedEndOffset();
+        simulation.runFor(RECOVERY_POINT);
+
+        eraseBrokers(repetition.getCurrentRepetition() % 2 == 0);
+
+        assertThat(recoverPartition().startOffset()).isGreaterThanOrEqualTo(requiredEndOffset);
+        producer.stopProducing();
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void losesNothingWithRemoteAcknowledgements(RepetitionInfo repetition) {
+        startWithRemoteAcknowledgements();
+        AtomicLong acknowledgedEndOffset = new AtomicLong();
+        history.setAcknowledgementListener(offset -> acknowledgedEndOffset.accumulateAndGet(offset, Math::max));
+        store.setFaultProbability(StoreFault.LOSE_RESPONSE, 0.1);
+        store.setFaultProbability(StoreFault.APPLY_LATE, 0.05);
+        producer.startProducing(Duration.ofMillis(30));
+        simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(2_000, 4_000)));
+        long requiredEndOffset = acknowledgedEndOffset.get();
+        store.clearFaults();
+
+        eraseBrokers(repetition.getCurrentRepetition() % 2 == 0);
+
+        assertThat(requiredEndOffset)
+                .isPositive()
+                .isLessThanOrEqualTo(recoverPartition().startOffset());
+        producer.stopProducing();
+        // The history rejects a retried batch at a second offset.
+        simulation.runUntil(producer::isIdle);
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void repairsDisksThatAreRolledBackJustAfterARemoteAcknowledgement() {
+        startWithRemoteAcknowledgements();
+        List<SimulatedDisk.Snapshot> oldDisks = cluster.getBrokers().stream()
+                .map(broker -> broker.getNode().getDisk().takeSnapshot())
+                .toList();
+        producer.produceBatches(1);
+        long endOffset = getCommittedEndOffset();
+
+        cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
+        cluster.getBrokers()
+                .forEach(broker -> broker.getNode().getDisk().restoreSnapshot(oldDisks.get(broker.getBrokerId() - 1)));
+        store.setOutage(true);
+        cluster.startAllNodes();
+        simulation.runUntil(() -> !getState().hasWritableLeader());
+        assertNever(
+                "an election before the tail is read",
+                Duration.ofSeconds(5),
+                () -> getState().hasWritableLeader());
+        store.setOutage(false);
+
+        assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
+        verifyHistory();
+    }
+
+    @RepeatedTest(6)
+    void startsTheGapAtADamagedObjectAndKeepsItsSuccessors(RepetitionInfo repetition) {
+        startCluster();
+        simulation.runFor(RECOVERY_POINT);
+        long intactEndOffset = getCommittedEndOffset();
+        int intactCount = listTailKeys().size();
+        for (int index = 0; index < 2; index++) {
+            producer.produceBatches(1);
+            simulation.runFor(RECOVERY_POINT);
+        }
+        List<String> keys = listTailKeys();
+        String key = keys.get(intactCount);
+        boolean damagesIndex = repetition.getCurrentRepetition() % 2 == 0;
+        checker.getTailCheck()
+                .damageObject(key, damagesIndex ? 20 : store.getBucket().findObject(key).length - 1);
+
+        eraseBrokers(false);
+
+        assertThat(recoverPartition().startOffset()).isEqualTo(intactEndOffset);
+        verifyHistory();
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(listTailKeys()).containsAll(keys);
+    }
+
+    @RepeatedTest(2)
+    void returnsToItsRecoveryPointAndLeavesNoObjectAfterAnOutageOfTenMinutes() {
+        startCluster();
+        producer.startProducing(Duration.ofSeconds(1));
+        store.setFaultInjector(
+                call -> simulation.getRandom().nextInt(4) == 0 ? StoreFault.HANG : StoreFault.UNAVAILABLE);
+        simulation.runFor(Duration.ofMinutes(10));
+        assertThat(getRecoveryPoint()).isBetween(Duration.ofSeconds(590), Duration.ofSeconds(602));
+
+        store.clearFaults();
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertNever(
+                "a recovery point above 2 s",
+                Duration.ofSeconds(20),
+                () -> getRecoveryPoint().compareTo(RECOVERY_POINT) > 0);
+        assertThat(leader.findReadyBroker().getTiering().getStatus().storeFailing())
+                .isFalse();
+        assertThat(listTailKeys()).isNotEmpty();
+        producer.stopProducing();
+        // The default segment.ms closes the last segment.
+        simulation.runFor(Duration.ofMinutes(16));
+        assertThat(listTailKeys()).isEmpty();
+        assertThat(checker.findOrphans()).isEmpty();
+    }
+
+    @RepeatedTest(3)
+    void sendsOneRequestASecondForAllPartitionsAndNoneWhenIdle() {
+        startCluster();
+        List<SimulatedProducer> producers = cluster.createTopic("wide", 30, Map.of()).stream()
+                .map(id -> new SimulatedProducer(cluster, checker.getHistory(id), true))
+                .toList();
+        simulation.runFor(Duration.ofSeconds(3));
+        List<StoreCall> calls = new ArrayList<>();
+        store.addCallListener(call -> {
+            if (call.key().startsWith("tail/")) {
+                calls.add(call);
+            }
+        });
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(calls).isEmpty();
+
+        producers.forEach(wideProducer -> wideProducer.startProducing(Duration.ofSeconds(8)));
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(calls).hasSizeBetween(20, 3 * 23).allMatch(call -> call.operation() == StoreCall.Operation.PUT);
+    }
+
+    @RepeatedTest(3)
+    void refusesOnlyRemotelyAcknowledgedWritesDuringAnOutage() {
+        startWithRemoteAcknowledgements();
+        PartitionId otherId = cluster.createTopic("other", 1, Map.of()).getFirst();
+        store.setOutage(true);
+        long acknowledgedCount = producer.getAcknowledgedBatchCount();
+        producer.sendBatch();
+        simulation.runFor(Duration.ofSeconds(7));
+        long endOffset = getLog(leader).getEndOffset();
+
+        SimulatedProducer lateProducer = new SimulatedProducer(cluster, history, true);
+        lateProducer.sendBatch();
+        new SimulatedProducer(cluster, checker.getHistory(otherId), true).produceBatches(10);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(getLog(leader).getEndOffset()).isEqualTo(endOffset);
+        assertThat(producer.getAcknowledgedBatchCount()).isEqualTo(acknowledgedCount);
+        store.setOutage(false);
+        simulation.runUntil(() -> producer.isIdle() && lateProducer.isIdle());
+        verifyHistory();
+    }
+
+    private void startWithRemoteAcknowledgements() {
+        startCluster();
+        simulation.await(cluster.sendToController(new ControllerRequest.AlterTopicSettings(
+                partitionId.topicId(), new TreeMap<>(Map.of("remote.ack.enable", "true")), List.of(), false, false)));
+        simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    private void eraseBrokers(boolean withControllers) {
+        cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
+        checker.getSurvivalCheck()
+                .destroyDisks(() -> cluster.getBrokers()
+                        .forEach(broker -> broker.getNode().getDisk().erase()));
+        if (withControllers) {
+            new Operator(cluster, checker).restoreControllers();
+        }
+        cluster.startAllNodes();
+    }
+
+    private OffsetRange recoverPartition() {
+        simulation.runUntil(() -> getState().readOnly());
+        Operator operator = new Operator(cluster, checker);
+        operator.repeatUntil(
+                "a writable leader",
+                () -> getState().hasWritableLeader(),
+                () -> operator.sendRecovery(partitionId, false));
+        return getRemoteLog().gaps().getLast();
+    }
+
+    private long getCommittedEndOffset() {
+        return checker.getCommits(partitionId).getEndOffset();
+    }
+
+    private Duration getRecoveryPoint() {
+        return Duration.ofMillis(
+                leader.findReadyBroker().getTiering().getStatus().recoveryPointMs());
+    }
+
+    private List<String> listTailKeys() {
+        return checker.getTailCheck().listObjectKeys();
+    }
+}
