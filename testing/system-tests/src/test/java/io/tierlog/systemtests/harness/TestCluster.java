@@ -9,9 +9,11 @@ import io.tierlog.cli.cluster.PortRange;
 import io.tierlog.cli.cluster.Processes;
 import io.tierlog.cli.node.JvmOptions;
 import io.tierlog.common.Metrics;
+import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultControl;
 import io.tierlog.localstore.proxy.FaultProxy;
 import io.tierlog.localstore.proxy.FaultProxyClient;
+import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.ObjectPage;
 import io.tierlog.objectstore.ObjectStore.ObjectSummary;
@@ -210,6 +212,11 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         for (NodeName node : selectNodes(nodes)) {
             Utils.delete(directory.getNode(node).getDataDirectory().toFile());
         }
+    }
+
+    /** Makes the store refuse tail objects, so that only the disks have the records that follow. It replaces the fault rules. */
+    public void refuseTailObjects() throws IOException {
+        getStoreFaults().setRules(FaultRule.injectFault(Fault.SERVER_ERROR).withUriPattern("/tail/"));
     }
 
     /** Runs a {@code tierlog} command that takes {@code --bootstrap-server}, which this method appends. */

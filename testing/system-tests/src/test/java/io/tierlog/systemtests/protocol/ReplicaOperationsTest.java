@@ -189,6 +189,7 @@ class ReplicaOperationsTest {
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
         clients.produceValues(PARTITION, VALUES);
         clients.flushTopic(PARTITION.topic());
+        cluster.refuseTailObjects();
         clients.produceValues(PARTITION, List.of("lost"));
         String[] command = {
             "partition", "recover", "--topic", PARTITION.topic(), "--partition", "0", "--json", "--accept-data-loss"
@@ -196,6 +197,7 @@ class ReplicaOperationsTest {
         cluster.runCommand(command).requireExitCode(1);
 
         cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
+        cluster.getStoreFaults().setRules();
         cluster.startNodes();
         Conditions.waitUntil(
                 "the partition is read-only",
@@ -220,12 +222,14 @@ class ReplicaOperationsTest {
                 List.of(PARTITION, new TopicPartition(PARTITION.topic(), 1), new TopicPartition("other", 0));
         clients.createTopic(new NewTopic(PARTITION.topic(), 2, (short) 3));
         clients.createTopic(new NewTopic("other", 1, (short) 3));
+        cluster.refuseTailObjects();
         for (TopicPartition partition : partitions) {
             clients.produceValues(partition, List.of("lost"));
         }
         assertThat(recoverPartitions("--all").requireSuccess().parseJson()).isEmpty();
 
         cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
+        cluster.getStoreFaults().setRules();
         cluster.startNodes();
         for (TopicPartition partition : partitions) {
             Conditions.waitUntil(

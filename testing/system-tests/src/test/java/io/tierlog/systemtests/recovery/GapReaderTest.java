@@ -35,7 +35,7 @@ class GapReaderTest {
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
         clients.produceValues(PARTITION, VALUES);
         clients.flushTopic(PARTITION.topic());
-        RecoveryData.refuseTailObjects(CLUSTER);
+        CLUSTER.refuseTailObjects();
         clients.produceValues(PARTITION, List.of("lost"));
         CLUSTER.eraseNodes(CLUSTER.listNodes(NodeName.Kind.BROKER));
         CLUSTER.getStoreFaults().setRules();

@@ -77,10 +77,4 @@ final class RecoveryData {
         return Programs.runTierlog(
                 "restore", "--directory", cluster.getDirectory().getPath().toString(), "--json");
     }
-
-    /** Makes the store refuse tail objects, so that only the disks have the records that follow. */
-    static void refuseTailObjects(TestCluster cluster) throws IOException {
-        cluster.getStoreFaults()
-                .setRules(FaultRule.injectFault(Fault.SERVER_ERROR).withUriPattern("/tail/"));
-    }
 }

@@ -30,7 +30,7 @@ class ReturningDisksTest extends DiskSwapFixture {
     @Test
     void retainsTheRecordsOfDisksThatReturnAfterARecovery() throws Exception {
         startCluster(3);
-        RecoveryData.refuseTailObjects(cluster);
+        cluster.refuseTailObjects();
         produceValues(1000);
         List<String> skippedValues = List.copyOf(expectedValues);
         expectedValues.clear();
@@ -55,7 +55,7 @@ class ReturningDisksTest extends DiskSwapFixture {
         cluster.startNodes();
         clients.waitForFullIsr(PARTITION.topic());
         killAndAwaitRemoval(3);
-        RecoveryData.refuseTailObjects(cluster);
+        cluster.refuseTailObjects();
         clients.produceValues(PARTITION, RecoveryData.createValues(1000, 3000));
         // The leader reports its high watermark periodically, and no request shows when the controller has it.
         Thread.sleep(Duration.ofSeconds(3));

@@ -75,16 +75,17 @@ class IsolatedReplicasTest {
         }
         relay.setRefusing(false);
 
+        // The recovery has replayed "before" from a tail object, and its seal kept "after" out of the bucket.
         Conditions.waitUntil(
                 "the export has the skipped records",
                 () -> cluster.runCommand("partition", "export", "--topic", PARTITION.topic(), "--partition=0")
                         .stdout()
-                        .equals("before\nafter\n"));
+                        .equals("after\n"));
         JsonNode records = cluster.runCommand(
                         "partition", "export", "--topic", PARTITION.topic(), "--partition=0", "--json")
                 .requireSuccess()
                 .parseJson();
-        assertThat(records.findValuesAsText("offset")).containsExactly("1", "2");
+        assertThat(records.findValuesAsText("offset")).containsExactly("2");
         assertThat(connectedClients.produceValues(PARTITION, List.of("resumed")).getFirst())
                 .isGreaterThan(2);
         assertThat(connectedClients.readValues(PARTITION)).containsExactly("uploaded", "before", "resumed");
