@@ -6,7 +6,9 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +42,21 @@ public final class ConsumeCommand extends ClientCommand {
     StartPosition position = StartPosition.parsePosition("earliest");
 
     @Option(
+            names = "--to",
+            paramLabel = "POSITION",
+            converter = StartPosition.Converter.class,
+            description = "Stop before this position, which has the syntax of --from. Default: latest.")
+    @Nullable
+    StartPosition endPosition;
+
+    @Option(names = "--key", paramLabel = "TEXT", description = "Print only the records with this key, in UTF-8.")
+    @Nullable
+    String key;
+
+    @Option(
             names = "--group",
             paramLabel = "NAME",
-            description = "Start at this group's committed offsets, where it has any, and commit what is printed.")
+            description = "Start at this group's committed offsets, where it has any, and commit what is read.")
     @Nullable
     String group;
 
@@ -72,6 +86,7 @@ public final class ConsumeCommand extends ClientCommand {
         checkUsage(
                 !(follow && isJsonRequested()) || maxRecordCount < Long.MAX_VALUE,
                 "--json with --follow needs --max-records, so that the document ends");
+        checkUsage(!follow || endPosition == null, "--to cannot be combined with --follow");
         Map<String, Object> properties = createClientProperties();
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         // Records that expire during the read must cause an error, not a silent skip.
@@ -99,6 +114,8 @@ public final class ConsumeCommand extends ClientCommand {
 
             if (follow) {
                 endOffsets.replaceAll((_, _) -> Long.MAX_VALUE);
+            } else if (endPosition != null) {
+                endOffsets.putAll(endPosition.resolveEndOffsets(lookup, endOffsets));
             }
             // Unlike System.out, this stream reports a closed pipe, which ends the command.
             var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
@@ -111,6 +128,7 @@ public final class ConsumeCommand extends ClientCommand {
     private void printRecords(
             KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, RecordPrinter printer)
             throws IOException {
+        byte[] keyBytes = key == null ? null : key.getBytes(StandardCharsets.UTF_8);
         long printedCount = 0;
         long lastProgressNanos = System.nanoTime();
         while (printedCount < maxRecordCount && pauseFinishedPartitions(consumer, endOffsets)) {
@@ -118,8 +136,10 @@ public final class ConsumeCommand extends ClientCommand {
             for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
                 TopicPartition partition = new TopicPartition(selection.topic, record.partition());
                 if (printedCount < maxRecordCount && record.offset() < endOffsets.getOrDefault(partition, 0L)) {
-                    printer.printRecord(record);
-                    printedCount++;
+                    if (keyBytes == null || Arrays.equals(keyBytes, record.key())) {
+                        printer.printRecord(record);
+                        printedCount++;
+                    }
                     commits.put(partition, new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""));
                 }
             }

@@ -2,6 +2,7 @@ package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.Timestamps;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -49,6 +50,15 @@ record StartPosition(long timestamp, @Nullable Long offset) {
             }
             return offset;
         });
+        return offsets;
+    }
+
+    /** Like {@link #resolveOffsets}, for the end of a range: no result exceeds {@code endOffsets}, and any offset is valid. */
+    Map<TopicPartition, Long> resolveEndOffsets(OffsetLookup lookup, Map<TopicPartition, Long> endOffsets)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, Long> offsets = offset == null ? resolveOffsets(lookup, endOffsets) : new HashMap<>();
+        endOffsets.forEach((partition, endOffset) ->
+                offsets.merge(partition, offset == null ? endOffset : Math.min(offset, endOffset), Math::min));
         return offsets;
     }
 
