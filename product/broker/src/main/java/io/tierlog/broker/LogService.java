@@ -1,11 +1,8 @@
 package io.tierlog.broker;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.broker.admin.ListedOffset;
-import io.tierlog.broker.fetch.ReadClient;
-import io.tierlog.broker.fetch.ReadSession;
+import io.tierlog.broker.fetch.ReadService;
 import io.tierlog.broker.write.AppendCallback;
-import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
@@ -29,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * it forwards work to the shard that owns the partition. Callbacks run on the calling shard, possibly within the call.
  * Futures complete on any thread, and fail with {@link RequestException}. A leader epoch of -1 is not checked.
  */
-public interface LogService {
+public interface LogService extends ReadService {
     int getShardIndex();
 
     EventLoop getEventLoop();
@@ -78,29 +75,6 @@ public interface LogService {
 
     /** Aborts the transaction that {@code producer} has open in a partition that this broker leads, unless it is committed. */
     CompletableFuture<?> abortTransaction(PartitionId partitionId, ProducerIdentity producer);
-
-    ReadSession openReadSession(ReadClient client);
-
-    /** Opens a session for a reader that has its own share of the cold reads. */
-    default ReadSession openReadSession(String clientKey) {
-        return openReadSession(new ReadClient(clientKey, clientKey));
-    }
-
-    /**
-     * Answers ListOffsets; {@code timestamp} is a time or one of the protocol's negative constants. The latest offset
-     * proves that {@code leaderEpoch} was still current after the call.
-     */
-    default CompletableFuture<ListedOffset> listOffset(
-            PartitionId partitionId, int leaderEpoch, long timestamp, int timeoutMs) {
-        return listOffset(partitionId, leaderEpoch, timestamp, false, timeoutMs);
-    }
-
-    /** With {@code readCommitted}, the partition ends at its last stable offset. */
-    CompletableFuture<ListedOffset> listOffset(
-            PartitionId partitionId, int leaderEpoch, long timestamp, boolean readCommitted, int timeoutMs);
-
-    /** Answers OffsetForLeaderEpoch with the highest epoch up to {@code requestedEpoch} and its end offset. */
-    CompletableFuture<LogPosition> findEpochEnd(PartitionId partitionId, int leaderEpoch, int requestedEpoch);
 
     /** Hides the records below {@code offset}, or below the high watermark for -1, and returns the log start offset. */
     CompletableFuture<Long> deleteRecords(

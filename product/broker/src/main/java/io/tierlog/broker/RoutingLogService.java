@@ -172,7 +172,7 @@ final class RoutingLogService implements LogService {
         return new ShardedReadSession(
                 environment.clock(),
                 environment.random(),
-                shard.getReplication().getPacing(),
+                shard.getReplication().getPacing()::getFetchIntervalNanos,
                 loop,
                 readLinks,
                 client);

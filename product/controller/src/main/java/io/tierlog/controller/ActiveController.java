@@ -21,12 +21,14 @@ import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
+import io.tierlog.metadata.wire.ReaderRegistration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +68,7 @@ final class ActiveController implements BucketJobs.Host {
     private final long term;
     private final ScopedLoop loop;
     private final FailureDetector detector;
+    private final ReaderRegistry readers;
     private final ProposalQueue proposals;
     private final LogReports logReports = new LogReports();
     private final SessionSynchronizer synchronizer;
@@ -92,6 +95,7 @@ final class ActiveController implements BucketJobs.Host {
         this.term = term;
         this.loop = new ScopedLoop(controllerLoop);
         this.detector = new FailureDetector(config, runningClock, this::getImage);
+        this.readers = new ReaderRegistry(runningClock);
         this.proposals = new ProposalQueue(
                 log,
                 owner::getState,
@@ -115,6 +119,7 @@ final class ActiveController implements BucketJobs.Host {
     void start() {
         proposals.submitDecision(Priority.FAILOVER, this::formatCluster, () -> {
             detector.startInitialTimeout();
+            readers.startInitialDelay();
             periodicDecisions.start();
             bucketJobs = bucketJobsFactory.createJobs(loop, this);
             bucketJobs.start();
@@ -124,7 +129,7 @@ final class ActiveController implements BucketJobs.Host {
 
     void stop() {
         loop.close();
-        detector.getSessions().forEach(session -> session.close(false));
+        listSessions().forEach(session -> session.close(false));
     }
 
     /** Returns the announcement of this leadership, or null before its first entry has committed. */
@@ -158,12 +163,13 @@ final class ActiveController implements BucketJobs.Host {
         if (bucketJobs != null) {
             detector.removeObsoleteSessions(getImage());
             periodicDecisions.checkBrokers(getImage());
+            readers.publishReaders(detector.getSessions());
         }
     }
 
     void handleDelta(LogEntry entry, byte[] frame) {
         synchronizer.recordDelta(frame);
-        for (BrokerSession session : detector.getSessions()) {
+        for (BrokerSession session : listSessions()) {
             if (session.isSubscribed()) {
                 session.sendFrame(frame);
             }
@@ -201,6 +207,20 @@ final class ActiveController implements BucketJobs.Host {
         return session;
     }
 
+    /** Like {@link #openSession}. A reader keeps no data, so an image that this log lacks only ends its session. */
+    BrokerSession openReaderSession(Connection connection, BrokerMessage.Hello hello) {
+        BrokerSession session = new BrokerSession(connection, hello);
+        AppliedPosition applied = hello.highestApplied();
+        if (bucketJobs == null
+                || (applied != null && (!applied.clusterId().equals(getImage().clusterId()) || lacksEntry(applied)))) {
+            session.close(false);
+        } else {
+            readers.addSession(session);
+            synchronizer.synchronizeSession(session, owner.getState());
+        }
+        return session;
+    }
+
     void handleMessage(BrokerSession session, BrokerMessage message) {
         session.recordMessage(runningClock.getRunningNanos());
         if (!session.isSubscribed()) {
@@ -221,7 +241,8 @@ final class ActiveController implements BucketJobs.Host {
                         requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
             }
             case BrokerMessage.Request request -> handleRequest(session, request);
-            case BrokerMessage.Hello _ -> session.close(false);
+            case BrokerMessage.ReaderHeartbeat(ReaderRegistration reader) -> readers.recordHeartbeat(session, reader);
+            case BrokerMessage.Hello _, BrokerMessage.ReaderHello _ -> session.close(false);
         }
     }
 
@@ -257,6 +278,11 @@ final class ActiveController implements BucketJobs.Host {
             entry.formatCluster(environment.generateId(), originMs);
             clusterClock.resetTime(originMs);
         }
+    }
+
+    private List<BrokerSession> listSessions() {
+        return Stream.concat(detector.getSessions().stream(), readers.getSessions().stream())
+                .toList();
     }
 
     private boolean lacksEntry(AppliedPosition applied) {

@@ -305,6 +305,12 @@ public final class Controller {
                 } else {
                     session = activeController.openSession(connection, hello);
                 }
+            } else if (message instanceof BrokerMessage.ReaderHello(BrokerMessage.Hello hello)) {
+                if (activeController == null) {
+                    closeConnection();
+                } else {
+                    session = activeController.openReaderSession(connection, hello);
+                }
             }
         }
 

@@ -122,6 +122,30 @@ public record MetadataImage(
         return builder.buildImage();
     }
 
+    /** Returns this image with other nodes and partition states, as a reader presents it to clients. */
+    public MetadataImage withPlacement(
+            TreePMap<Integer, BrokerRegistration> newBrokers, TreePMap<UUID, Topic> newTopics) {
+        return new MetadataImage(
+                clusterId,
+                bucketId,
+                featureLevel,
+                generation,
+                position,
+                clusterTimeMs,
+                newBrokers,
+                newTopics,
+                topicIdsByName,
+                nextProducerId,
+                firstTrackedProducerId,
+                deletionQueue,
+                unpublishedGaps,
+                accessControl,
+                committedLogs,
+                restoreState,
+                tail,
+                auditLog);
+    }
+
     public boolean isFormatted() {
         return !clusterId.equals(EMPTY.clusterId);
     }

@@ -46,7 +46,7 @@ public final class PartitionList extends AbstractList<Partition> implements Rand
         return size;
     }
 
-    PartitionList withPartition(int index, Partition partition) {
+    public PartitionList withPartition(int index, Partition partition) {
         int chunkIndex = Objects.checkIndex(index, size) / CHUNK_SIZE;
         Partition[][] newChunks = chunks.clone();
         newChunks[chunkIndex] = chunks[chunkIndex].clone();

@@ -6,7 +6,6 @@ import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.cluster.ApiVersionsHandler;
-import io.tierlog.server.produce.InitProducerIdHandler;
 import io.tierlog.server.produce.ProduceExchange;
 import io.tierlog.server.security.AccessRules;
 import io.tierlog.server.security.SaslHandlers;
@@ -32,26 +31,19 @@ final class ApiTable {
     private final Map<ApiKeys, ApiHandler<AbstractRequest>> handlers = new EnumMap<>(ApiKeys.class);
     private final ApiVersionsHandler apiVersionsHandler;
     private final SaslHandlers saslHandlers;
-    private final InitProducerIdHandler producerIds;
+
     private final boolean requiresAuthentication;
 
     /** Creates a table with the handlers that {@link RequestDispatcher} calls directly. */
-    ApiTable(
-            ShardMetadata metadata,
-            TransactionHandlers transactions,
-            SaslHandlers saslHandlers,
-            boolean requiresAuthentication) {
+    ApiTable(ShardMetadata metadata, SaslHandlers saslHandlers, boolean requiresAuthentication) {
+
         this.saslHandlers = saslHandlers;
         this.requiresAuthentication = requiresAuthentication;
         apiVersionsHandler = new ApiVersionsHandler(metadata, this::listVersions);
-        producerIds = new InitProducerIdHandler(metadata, transactions);
+
         registerHandler(ApiKeys.API_VERSIONS, apiVersionsHandler);
         registerHandler(ApiKeys.SASL_HANDSHAKE, saslHandlers::handleHandshake);
         registerHandler(ApiKeys.SASL_AUTHENTICATE, saslHandlers::handleAuthenticate);
-        registerHandler(ApiKeys.INIT_PRODUCER_ID, producerIds);
-        registerHandler(ApiKeys.ADD_PARTITIONS_TO_TXN, transactions::addPartitions);
-        registerHandler(ApiKeys.ADD_OFFSETS_TO_TXN, transactions::addOffsets);
-        registerHandler(ApiKeys.END_TXN, transactions::endTransaction);
     }
 
     /** Returns the handler of a request type, or null if the type or the version is not supported. */
@@ -101,11 +93,6 @@ final class ApiTable {
 
     private static <T> List<T> limitTopics(List<T> topics) {
         return topics.subList(0, Math.min(topics.size(), RequestCosts.MAX_INLINE_KEYED_ENTRY_COUNT));
-    }
-
-    /** Requests the first producer ids, before a producer needs them. */
-    void prepareProducerIds() {
-        producerIds.allocateSpareBlock();
     }
 
     SaslHandlers getSaslHandlers() {

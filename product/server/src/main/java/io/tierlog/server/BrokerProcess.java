@@ -27,8 +27,6 @@ import io.tierlog.server.status.StatusPage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -43,8 +41,7 @@ public final class BrokerProcess implements AutoCloseable {
     private static final Duration READY_LOG_INTERVAL = Duration.ofSeconds(10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
-    /** In closing order. */
-    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final NodeResources resources = new NodeResources();
 
     private BrokerProcess() {}
 
@@ -63,18 +60,12 @@ public final class BrokerProcess implements AutoCloseable {
 
     /** Hands leadership over, redirects the clients and stops. */
     @Override
-    public synchronized void close() {
-        while (!resources.isEmpty()) {
-            try {
-                resources.pop().close();
-            } catch (Exception e) {
-                LOG.warn("A step of the graceful stop failed", e);
-            }
-        }
+    public void close() {
+        resources.close();
     }
 
     private void startComponents(NodeConfig config, ProcessBudget budget) throws IOException, InterruptedException {
-        resources.push(DirectoryLock.acquire(config.dataDirectory()));
+        resources.addResource(DirectoryLock.acquire(config.dataDirectory()));
         // Recovery mostly waits for the disk.
         Thread.ofPlatform().name("codec-preloader").daemon().start(CodecPreloader::preloadCodecs);
         SystemEnvironment system =
@@ -83,19 +74,21 @@ public final class BrokerProcess implements AutoCloseable {
         ObjectStore store = S3ObjectStore.create(
                 config, environment.metrics(), budget.descriptors().storeConnections());
         // The threads stop first, so that nothing calls a closed store.
-        resources.push(store);
-        resources.push(system);
+        resources.addResource(store);
+        resources.addResource(system);
 
         HttpServer http = HttpServer.start(
                 environment, config, system.getSecurity(), budget.descriptors().httpConnections());
         NodeSecurity security = system.getSecurity();
         AccessPolicy policy = AccessPolicy.createForNode(security.config(), security.secret());
         DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
+        ForwardedRequests forwardedRequests =
+                new ForwardedRequests(environment.threads().createEventLoop("forwarded-requests"), policy);
         Broker broker = Broker.start(
                 environment,
                 BrokerConfig.fromNodeConfig(config, budget),
                 store,
-                List.of(descriptionExchange.getService()));
+                List.of(descriptionExchange.getService(), forwardedRequests.getService()));
         http.setReadinessCheck(() -> Optional.of("the broker waits for its registration with an active controller"));
         if (policy != null) {
             http.setAuthorizer((userName, password, host) ->
@@ -118,11 +111,12 @@ public final class BrokerProcess implements AutoCloseable {
         KafkaServer server = new KafkaServer(
                 environment, config, ListenerSecurity.createDefault(security.tls(), policy), broker, coordinator);
         try {
-            resources.push(server.startListener(budget));
+            resources.addResource(server.startListener(budget));
         } finally {
             // The broker is registered, so it hands over even if it cannot listen.
-            resources.push(() -> handOverLeadership(broker));
+            resources.addResource(() -> handOverLeadership(broker));
         }
+        forwardedRequests.setHandlers(server::createBackgroundTable, broker::getImage);
         LogService firstShard = broker.getLogServices().getFirst();
         BrokerMonitor monitor =
                 BrokerMonitor.start(config.nodeId(), firstShard, environment.metrics(), broker.getTiering()::getStatus);
@@ -134,7 +128,7 @@ public final class BrokerProcess implements AutoCloseable {
                 environment.clock(),
                 descriptionExchange);
         http.setReadinessCheck(() -> broker.getHealth().findFailure().or(monitor::checkReadiness));
-        resources.push(() -> http.setReadinessCheck(() -> Optional.of("the broker is stopping")));
+        resources.addResource(() -> http.setReadinessCheck(() -> Optional.of("the broker is stopping")));
         LOG.info(
                 "Broker {} serves clients on {} with shard.count={}",
                 config.nodeId(),

@@ -8,11 +8,12 @@ import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.RequestProcessor;
 import io.tierlog.server.network.ResponseWriter;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
- * Makes the clients of a broker that is cut off from its cluster use another one. Its metadata still names it as leader and
+ * Makes the clients of a node that is cut off from its cluster use another one. Its metadata still names it as leader and
  * coordinator, and after an error stock clients query the same connection again, so that connection is closed instead. Owned by
  * one event loop.
  */
@@ -27,20 +28,19 @@ final class ClientRedirection implements RequestProcessor {
             ApiKeys.CONSUMER_GROUP_HEARTBEAT.id);
 
     private final RequestProcessor dispatcher;
-    private final BrokerHealth health;
-    private final RandomGenerator random;
+    private final Predicate<Short> shouldRedirect;
     private final EventLoop loop;
 
-    ClientRedirection(RequestProcessor dispatcher, BrokerHealth health, RandomGenerator random, EventLoop loop) {
+    /** {@code shouldRedirect} gets the API key of each request. */
+    ClientRedirection(RequestProcessor dispatcher, Predicate<Short> shouldRedirect, EventLoop loop) {
         this.dispatcher = dispatcher;
-        this.health = health;
-        this.random = random;
+        this.shouldRedirect = shouldRedirect;
         this.loop = loop;
     }
 
     @Override
     public Exchange parseRequest(ClientConnection connection, ByteBuf frame) {
-        if (!shouldRedirect(frame.getShort(frame.readerIndex()))) {
+        if (!shouldRedirect.test(frame.getShort(frame.readerIndex()))) {
             return dispatcher.parseRequest(connection, frame);
         }
         return new Exchange(connection) {
@@ -59,7 +59,7 @@ final class ClientRedirection implements RequestProcessor {
     }
 
     /** If the other nodes may merely be down, half of the requests are answered, so that clients progress in both cases. */
-    private boolean shouldRedirect(short apiKeyId) {
+    static boolean shouldLeaveBroker(BrokerHealth health, RandomGenerator random, short apiKeyId) {
         return switch (health.getIsolation()) {
             case NONE -> false;
             case POSSIBLE -> DISCOVERY_KEYS.contains(apiKeyId) && random.nextBoolean();

@@ -6,11 +6,8 @@ import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.GroupCoordinator;
-import io.tierlog.metadata.access.AccessPolicy;
-import io.tierlog.metadata.access.Requester;
 import io.tierlog.server.admin.AlterConfigsHandler;
 import io.tierlog.server.admin.AlterPartitionReassignmentsHandler;
 import io.tierlog.server.admin.CreatePartitionsHandler;
@@ -23,13 +20,7 @@ import io.tierlog.server.admin.ElectLeadersHandler;
 import io.tierlog.server.admin.ListPartitionReassignmentsHandler;
 import io.tierlog.server.api.DiskUsage;
 import io.tierlog.server.api.ShardMetadata;
-import io.tierlog.server.cluster.DescribeClusterHandler;
-import io.tierlog.server.cluster.DescribeTopicPartitionsHandler;
 import io.tierlog.server.cluster.FindCoordinatorHandler;
-import io.tierlog.server.cluster.MetadataHandler;
-import io.tierlog.server.fetch.FetchHandler;
-import io.tierlog.server.fetch.ListOffsetsHandler;
-import io.tierlog.server.fetch.OffsetForLeaderEpochHandler;
 import io.tierlog.server.group.CoordinatorLocator;
 import io.tierlog.server.group.GroupAccess;
 import io.tierlog.server.group.GroupAdminHandlers;
@@ -37,47 +28,35 @@ import io.tierlog.server.group.MembershipHandlers;
 import io.tierlog.server.group.OffsetHandlers;
 import io.tierlog.server.lag.GroupLagMonitor;
 import io.tierlog.server.network.KafkaListener;
-import io.tierlog.server.network.ListenerConfig;
 import io.tierlog.server.network.ListenerSecurity;
+import io.tierlog.server.network.RequestProcessor;
 import io.tierlog.server.operator.DescriptionOperations;
 import io.tierlog.server.operator.ExportOperations;
 import io.tierlog.server.operator.OperatorHandler;
 import io.tierlog.server.operator.VerificationOperations;
 import io.tierlog.server.produce.BatchAppender;
+import io.tierlog.server.produce.InitProducerIdHandler;
 import io.tierlog.server.security.AclHandlers;
 import io.tierlog.server.security.CredentialHandlers;
-import io.tierlog.server.security.DenialRecorder;
 import io.tierlog.server.security.QuotaHandlers;
-import io.tierlog.server.security.SaslHandlers;
-import io.tierlog.server.session.ClientQuotas;
 import io.tierlog.server.transaction.TransactionAdminHandlers;
 import io.tierlog.server.transaction.TransactionHandlers;
 import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Serves the Kafka protocol on top of a broker: it creates the request handlers of each event loop, and the listener. */
 final class KafkaServer {
-    /** Queued frames are part of the reserve of {@link ProcessBudget.Heap}. */
-    private static final int QUEUE_HEAP_DIVISOR = 16;
-
     private final NodeEnvironment environment;
     private final NodeConfig config;
     private final ListenerSecurity security;
     private final Broker broker;
     private final GroupCoordinator coordinator;
     private final GroupLagMonitor lagMonitor;
-    private final ClientQuotas quotas;
+    private final ClientFrontend frontend;
     private final DiskUsage diskUsage;
-    private final LongAdder failedLogins;
 
-    /** Runs the blocking calls and the long computations of administrative requests. */
     private final Worker administrationWorker;
-
-    /** Checks PLAIN passwords, which takes milliseconds each. */
-    private final Worker passwordWorker;
 
     /** {@code broker} must be ready. */
     KafkaServer(
@@ -93,42 +72,28 @@ final class KafkaServer {
         this.coordinator = coordinator;
         this.lagMonitor =
                 new GroupLagMonitor(environment, broker.getLogServices().getFirst(), coordinator);
-        this.quotas = new ClientQuotas(environment.clock(), environment.metrics());
-        this.failedLogins =
-                environment.metrics().createCounter("client_authentication_failures_total", "SASL logins that failed");
-        this.administrationWorker =
-                environment.threads().createWorker("administration", 1, Threads.Priority.BACKGROUND);
-        this.passwordWorker = environment.threads().createWorker("password", 2, Threads.Priority.BACKGROUND);
+        this.frontend = new ClientFrontend(environment, config, security);
+        this.administrationWorker = frontend.getAdministrationWorker();
         this.diskUsage = new DiskUsage(environment.disk(), config.dataDirectory(), administrationWorker);
     }
 
     /** Starts listening on the configured addresses. */
     KafkaListener startListener(ProcessBudget budget) throws IOException {
-        AccessPolicy policy = security.policy();
-        if (policy != null) {
-            DenialRecorder recorder = new DenialRecorder(
-                    broker.getLogServices().getFirst().getEventLoop(),
-                    broker.getControllerClient(),
-                    Requester.createForNode(config.advertisedHost()));
-            policy.setDenialListener(recorder::recordDenial);
-        }
-        BackgroundRequests largeRequests = createQueue("large-requests");
-        BackgroundRequests scanningRequests = createQueue("scanning-requests");
-        Function<LogService, KafkaListener.Shard> createShard =
-                logService -> createShard(logService, largeRequests, scanningRequests);
-        List<KafkaListener.Shard> shards =
-                broker.getLogServices().stream().map(createShard).toList();
-        List<KafkaListener.Shard> connectionLoops =
-                broker.getConnectionLoopServices().stream().map(createShard).toList();
-        NodeConfig.External external = config.external();
-        return KafkaListener.start(
-                environment,
-                ListenerConfig.createDefault(shards.size() + connectionLoops.size(), budget),
-                security,
-                config.listenAddress(),
-                external == null ? null : external.listenAddress(),
-                shards,
-                connectionLoops);
+        frontend.recordDenials(broker.getLogServices().getFirst().getEventLoop(), broker.getControllerClient());
+        ClientFrontend.RequestQueues queues = frontend.createQueues(this::createBackgroundTable);
+        Function<LogService, KafkaListener.Shard> createShard = logService -> createShard(logService, queues);
+        return frontend.startListener(
+                budget,
+                broker.getLogServices().stream().map(createShard).toList(),
+                broker.getConnectionLoopServices().stream().map(createShard).toList());
+    }
+
+    /** Returns the handlers of an event loop that is not a shard's. */
+    ApiTable createBackgroundTable(EventLoop loop) {
+        return createApiTable(
+                new ShardMetadata(
+                        config.nodeId(), loop, broker::getImage, broker.getControllerClient(), environment.clock()),
+                broker.getLogServices().getFirst());
     }
 
     ShardMetadata createMetadata(LogService logService) {
@@ -145,6 +110,7 @@ final class KafkaServer {
                 metadata,
                 logService,
                 broker.getControllerClient()::describeControllers,
+                broker.getControllerClient()::getReaders,
                 broker.getTiering()::getStatus,
                 broker.getHealth()::getUnreachableBrokerIds,
                 lagMonitor::getLags,
@@ -153,40 +119,35 @@ final class KafkaServer {
                 administrationWorker);
     }
 
-    private KafkaListener.Shard createShard(
-            LogService logService, BackgroundRequests largeRequests, BackgroundRequests scanningRequests) {
+    private KafkaListener.Shard createShard(LogService logService, ClientFrontend.RequestQueues queues) {
         ShardMetadata metadata = createMetadata(logService);
-        RequestDispatcher dispatcher = new RequestDispatcher(
-                metadata,
-                createApiTable(metadata, logService),
-                createOperatorHandler(metadata, logService),
-                new BatchAppender(logService, config.shardCount(), environment.fatalErrorHandler()),
-                quotas,
-                largeRequests,
-                scanningRequests);
+        ApiTable table = createApiTable(metadata, logService);
         EventLoop loop = logService.getEventLoop();
+        InitProducerIdHandler producerIds = new InitProducerIdHandler(
+                metadata, new TransactionHandlers(metadata, coordinator.getTransactions())::initProducer);
+        table.registerHandler(ApiKeys.INIT_PRODUCER_ID, producerIds);
+        loop.execute(producerIds::allocateSpareBlock);
+        RequestProcessor dispatcher = frontend.createDispatcher(
+                metadata,
+                table,
+                createOperatorHandler(metadata, logService),
+                new BatchAppender(logService::appendBatch, config.shardCount(), environment.fatalErrorHandler()),
+                queues);
         return new KafkaListener.Shard(
-                loop, new ClientRedirection(dispatcher, broker.getHealth(), environment.random(), loop));
-    }
-
-    /** The queue has an event loop of its own, on which no record is written or fetched. */
-    private BackgroundRequests createQueue(String name) {
-        EventLoop loop = environment.threads().createEventLoop(name);
-        ShardMetadata metadata = new ShardMetadata(
-                config.nodeId(), loop, broker::getImage, broker.getControllerClient(), environment.clock());
-        return new BackgroundRequests(
                 loop,
-                createApiTable(metadata, broker.getLogServices().getFirst()),
-                environment.allocator(),
-                Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR);
+                new ClientRedirection(
+                        dispatcher,
+                        apiKeyId ->
+                                ClientRedirection.shouldLeaveBroker(broker.getHealth(), environment.random(), apiKeyId),
+                        loop));
     }
 
     private ApiTable createApiTable(ShardMetadata metadata, LogService logService) {
-        ApiTable table = new ApiTable(
-                metadata,
-                new TransactionHandlers(metadata, coordinator.getTransactions()),
-                new SaslHandlers(metadata, security, passwordWorker, failedLogins, environment.clock()),
-                security.policy() != null);
+        ApiTable table = frontend.createApiTable(metadata, logService, config.autoCreateTopics());
+        TransactionHandlers transactions = new TransactionHandlers(metadata, coordinator.getTransactions());
+        table.registerHandler(ApiKeys.ADD_PARTITIONS_TO_TXN, transactions::addPartitions);
+        table.registerHandler(ApiKeys.ADD_OFFSETS_TO_TXN, transactions::addOffsets);
+        table.registerHandler(ApiKeys.END_TXN, transactions::endTransaction);
         registerHandlers(table, metadata, logService);
         return table;
     }
@@ -198,14 +159,10 @@ final class KafkaServer {
                 logService,
                 createDescriptions(metadata, logService),
                 new VerificationOperations(metadata, broker.getTiering().getVerifier()),
-                administrationWorker,
-                security.policy() != null);
+                administrationWorker);
     }
 
     private void registerHandlers(ApiTable table, ShardMetadata metadata, LogService logService) {
-        table.registerHandler(ApiKeys.METADATA, new MetadataHandler(metadata, config.autoCreateTopics()));
-        table.registerHandler(ApiKeys.DESCRIBE_CLUSTER, new DescribeClusterHandler(metadata));
-        table.registerHandler(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, new DescribeTopicPartitionsHandler(metadata));
         registerGroupHandlers(table, metadata, new GroupAccess(coordinator));
         registerSecurityHandlers(table, metadata);
         TransactionAdminHandlers transactions =
@@ -214,10 +171,6 @@ final class KafkaServer {
         table.registerHandler(ApiKeys.DESCRIBE_TRANSACTIONS, transactions::describeTransactions);
         table.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, transactions::describeProducers);
         table.registerHandler(ApiKeys.WRITE_TXN_MARKERS, transactions::abortTransactions);
-
-        table.registerHandler(ApiKeys.FETCH, new FetchHandler(metadata, logService, quotas));
-        table.registerHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(metadata, logService));
-        table.registerHandler(ApiKeys.OFFSET_FOR_LEADER_EPOCH, new OffsetForLeaderEpochHandler(metadata, logService));
 
         AlterConfigsHandler alterConfigs = new AlterConfigsHandler(metadata);
         table.registerHandler(ApiKeys.CREATE_TOPICS, new CreateTopicsHandler(metadata));

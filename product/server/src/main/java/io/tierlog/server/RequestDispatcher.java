@@ -10,7 +10,7 @@ import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.RequestProcessor;
 import io.tierlog.server.network.ResponseWriter;
-import io.tierlog.server.operator.OperatorHandler;
+import io.tierlog.server.operator.OperatorDispatcher;
 import io.tierlog.server.operator.OperatorProtocol;
 import io.tierlog.server.produce.BatchAppender;
 import io.tierlog.server.produce.ProduceExchange;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestDispatcher implements RequestProcessor {
     private final ShardMetadata metadata;
     private final ApiTable apiTable;
-    private final OperatorHandler operatorHandler;
+    private final OperatorDispatcher operatorDispatcher;
     private final BatchAppender appender;
     private final ClientQuotas quotas;
     private final BackgroundRequests largeRequests;
@@ -42,19 +42,18 @@ final class RequestDispatcher implements RequestProcessor {
     RequestDispatcher(
             ShardMetadata metadata,
             ApiTable apiTable,
-            OperatorHandler operatorHandler,
+            OperatorDispatcher operatorDispatcher,
             BatchAppender appender,
             ClientQuotas quotas,
             BackgroundRequests largeRequests,
             BackgroundRequests scanningRequests) {
         this.metadata = metadata;
         this.apiTable = apiTable;
-        this.operatorHandler = operatorHandler;
+        this.operatorDispatcher = operatorDispatcher;
         this.appender = appender;
         this.quotas = quotas;
         this.largeRequests = largeRequests;
         this.scanningRequests = scanningRequests;
-        metadata.getEventLoop().execute(apiTable::prepareProducerIds);
     }
 
     @Override
@@ -74,7 +73,7 @@ final class RequestDispatcher implements RequestProcessor {
         // Parsed messages may refer to their buffer, and outlive the frame.
         ByteBuffer request = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
         return apiKeyId == OperatorProtocol.API_KEY
-                ? operatorHandler.parseRequest(connection, Objects.requireNonNull(permissions), request)
+                ? operatorDispatcher.parseRequest(connection, Objects.requireNonNull(permissions), request)
                 : parseKafkaRequest(connection, permissions, request);
     }
 

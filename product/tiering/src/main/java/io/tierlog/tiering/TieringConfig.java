@@ -25,6 +25,8 @@ public record TieringConfig(
         ColdReadConfig coldReads,
         ScrubConfig scrub,
         CompactorConfig compactor) {
+    static final int DEFAULT_CHUNK_BYTES = 256 << 10;
+
     private static final int MIB = 1 << 20;
 
     public TieringConfig {
@@ -48,7 +50,7 @@ public record TieringConfig(
         return new TieringConfig(
                 dataDirectory,
                 localCapacityBytes,
-                /* chunkBytes= */ 256 << 10,
+                DEFAULT_CHUNK_BYTES,
                 new UploadConfig(
                         /* partBytes= */ 8 * MIB,
                         /* memoryBytes= */ uploadMemoryBytes,

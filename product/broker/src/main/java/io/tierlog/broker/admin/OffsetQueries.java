@@ -38,6 +38,12 @@ public final class OffsetQueries {
                 () -> answerQuery(request, timestamp, readCommitted, highWatermarkProven));
     }
 
+    /** Answers for a reader, whose log ends at the remote end offset. The barrier makes every reader give the same answer. */
+    public static void listUploadedOffset(LeaderRequest<ListedOffset> request, long timestamp, boolean readCommitted) {
+        request.awaitController(
+                new ControllerRequest.ReadBarrier(), () -> answerQuery(request, timestamp, readCommitted, true));
+    }
+
     /** A client discards its position beyond the answer, so a leader that may be replaced gives only a final one. */
     public static void findEpochEnd(LeaderRequest<LogPosition> request, int requestedEpoch) {
         ServedPartition partition = request.getPartition();

@@ -14,6 +14,8 @@ import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,24 @@ final class ControllerLink implements ConnectionHandler {
         this.address = address;
         this.listener = listener;
         this.backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(250), environment.random());
+    }
+
+    /** Returns the link to the active controller of the highest generation and term that {@code isAcceptable}, or null. */
+    static @Nullable ControllerLink selectActiveLink(
+            List<ControllerLink> links, BiPredicate<ControllerLink, ControllerMessage.Active> isAcceptable) {
+        ControllerLink bestLink = null;
+        ControllerMessage.Active best = null;
+        for (ControllerLink link : links) {
+            if (link.status instanceof ControllerMessage.Active active
+                    && isAcceptable.test(link, active)
+                    && (best == null
+                            || active.generation() > best.generation()
+                            || (active.generation() == best.generation() && active.term() > best.term()))) {
+                bestLink = link;
+                best = active;
+            }
+        }
+        return bestLink;
     }
 
     Endpoint getAddress() {

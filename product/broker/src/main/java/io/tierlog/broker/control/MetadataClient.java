@@ -16,6 +16,7 @@ import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
+import io.tierlog.metadata.wire.ReaderRegistration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +84,7 @@ public final class MetadataClient implements ControllerClient {
     private boolean failed;
     private long tickCount;
     private volatile boolean connected;
+    private volatile List<ReaderRegistration> readers = List.of();
 
     /** {@code assignmentListener} receives the replicas of this broker's partitions, as its disk has them. */
     public MetadataClient(
@@ -166,6 +168,11 @@ public final class MetadataClient implements ControllerClient {
         return connected;
     }
 
+    /** Returns the running readers, or none without a session. */
+    public List<ReaderRegistration> getReaders() {
+        return readers;
+    }
+
     /** Returns the state of each configured controller. */
     public CompletableFuture<List<ControllerStatus>> describeControllers() {
         CompletableFuture<List<ControllerStatus>> result = new CompletableFuture<>();
@@ -215,18 +222,7 @@ public final class MetadataClient implements ControllerClient {
 
     /** Opens a session with the active controller of the highest generation and term, unless one is open. */
     private void selectController() {
-        ControllerLink bestLink = null;
-        ControllerMessage.Active best = null;
-        for (ControllerLink link : links) {
-            if (link.getStatus() instanceof ControllerMessage.Active active
-                    && isAcceptable(link, active)
-                    && (best == null
-                            || active.generation() > best.generation()
-                            || (active.generation() == best.generation() && active.term() > best.term()))) {
-                bestLink = link;
-                best = active;
-            }
-        }
+        ControllerLink bestLink = ControllerLink.selectActiveLink(links, this::isAcceptable);
         if (failed || Objects.equals(bestLink, sessionLink)) {
             return;
         }
@@ -279,6 +275,7 @@ public final class MetadataClient implements ControllerClient {
                 }
             }
             case ControllerMessage.Synchronized _ -> handleSynchronized(link);
+            case ControllerMessage.ReaderList list -> readers = list.readers();
             case ControllerMessage.RegistrationRefused(String reason) ->
                 stopBroker("The controller refused the registration: " + reason);
             case ControllerMessage.Result(long requestId, byte[] result) ->
@@ -396,6 +393,7 @@ public final class MetadataClient implements ControllerClient {
             if (link.equals(sessionLink)) {
                 sessionLink = null;
                 connected = false;
+                readers = List.of();
                 requests.detachSession();
                 selectController();
             }

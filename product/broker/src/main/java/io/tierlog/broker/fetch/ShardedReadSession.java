@@ -6,7 +6,6 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
-import io.tierlog.replication.protocol.Pacing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class ShardedReadSession implements ReadSession {
 
     private final Clock clock;
     private final RandomGenerator random;
-    private final Pacing pacing;
+    private final LongSupplier roundIntervalNanos;
     private final EventLoop loop;
     private final List<ShardHandle> shards;
     /** The latest result of each partition in the rounds of the current fetch. */
@@ -47,14 +47,14 @@ public final class ShardedReadSession implements ReadSession {
     public ShardedReadSession(
             Clock clock,
             RandomGenerator random,
-            Pacing pacing,
+            LongSupplier roundIntervalNanos,
             EventLoop loop,
             List<ShardLink<ShardReads>> links,
             ReadClient client) {
         this.loop = loop;
         this.clock = clock;
         this.random = random;
-        this.pacing = pacing;
+        this.roundIntervalNanos = roundIntervalNanos;
         this.shards = links.stream().map(link -> new ShardHandle(link, client)).toList();
         this.nextRoundNanos = clock.getMonotonicNanos();
     }
@@ -126,7 +126,7 @@ public final class ShardedReadSession implements ReadSession {
             return;
         }
         changed = false;
-        nextRoundNanos = clock.getMonotonicNanos() + pacing.getFetchIntervalNanos();
+        nextRoundNanos = clock.getMonotonicNanos() + roundIntervalNanos.getAsLong();
         int usedShardCount = (int) shards.stream().filter(handle -> handle.used).count();
         boolean takesRecords = current.takesRecords;
         // One extra count keeps the round open while the local shard answers within this call.

@@ -10,7 +10,6 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.simulatedio.Simulation;
 import java.time.Duration;
@@ -48,7 +47,7 @@ abstract class FetchFixture implements PartitionLookup {
         ReadSession session = new ShardedReadSession(
                 environment.clock(),
                 environment.random(),
-                new Pacing(environment.clock()),
+                () -> 0,
                 loop,
                 links,
                 new ReadClient("connection-" + sessionCount++, "client"));

@@ -134,6 +134,8 @@ public final class ClusterDirectory {
                 break;
             }
         }
+        // Only readers have this setting, and each has its own.
+        settings.remove("http.port");
         settings.putAll(layout.createNodeSettings(node.name()));
         return settings;
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes and ports of a local cluster, saved as {@code cluster.json}. Relative to {@code basePort}, broker N uses
- * N - 1, N + 49 and N + 99, controller N the three ports from 150 + 3 (N - 1), and the local store 190 and 191.
+ * N - 1, N + 49 and N + 99, controller N the three ports from 150 + 3 (N - 1), reader N the ports N + 169 and N + 179, and the local store 190 and 191.
  *
  * @param s3Endpoint null for the local store
  * @param brokerCpus one CPU list per broker, in the syntax of taskset; empty if brokers are not pinned
@@ -30,7 +30,8 @@ public record ClusterLayout(
         int basePort,
         @Nullable URI s3Endpoint,
         String bucket,
-        List<String> brokerCpus) {
+        List<String> brokerCpus,
+        int readerCount) {
     public static final String HOST = "127.0.0.1";
     public static final String LOCAL_BUCKET = "tierlog";
     public static final int PORT_COUNT = 200;
@@ -41,12 +42,20 @@ public record ClusterLayout(
     private static final int REPLICATION_PORT_OFFSET = 50;
     private static final int HTTP_PORT_OFFSET = 100;
     private static final int CONTROLLER_PORT_OFFSET = 150;
+    private static final int MAX_READER_COUNT = 10;
+    private static final int READER_PORT_OFFSET = 170;
     private static final int STORE_PORT_OFFSET = 190;
 
     public ClusterLayout {
         checkRange("--brokers", brokerCount, MAX_BROKER_COUNT);
         checkRange("--controllers", controllerCount, MAX_CONTROLLER_COUNT);
         checkRange("--base-port", basePort, 65_536 - PORT_COUNT);
+        // The ports of the seventh controller overlap those of the first reader.
+        int maxReaderCount = controllerCount < MAX_CONTROLLER_COUNT ? MAX_READER_COUNT : 0;
+        if (readerCount < 0 || readerCount > maxReaderCount) {
+            throw new IllegalArgumentException("--readers must be from 0 to %d with %d controllers, but is %d"
+                    .formatted(maxReaderCount, controllerCount, readerCount));
+        }
         brokerCpus = List.copyOf(brokerCpus);
         if (!brokerCpus.isEmpty()
                 && (brokerCpus.size() != brokerCount
@@ -57,12 +66,24 @@ public record ClusterLayout(
         }
     }
 
+    /** Creates a layout without readers. */
+    public ClusterLayout(
+            int brokerCount,
+            int controllerCount,
+            int basePort,
+            @Nullable URI s3Endpoint,
+            String bucket,
+            List<String> brokerCpus) {
+        this(brokerCount, controllerCount, basePort, s3Endpoint, bucket, brokerCpus, 0);
+    }
+
     public List<NodeName> listNodes() {
         List<NodeName> nodes = new ArrayList<>();
         IntStream.rangeClosed(1, brokerCount).mapToObj(NodeName::nameBroker).forEach(nodes::add);
         IntStream.rangeClosed(1, controllerCount)
                 .mapToObj(NodeName::nameController)
                 .forEach(nodes::add);
+        IntStream.rangeClosed(1, readerCount).mapToObj(NodeName::nameReader).forEach(nodes::add);
         if (s3Endpoint == null) {
             nodes.add(NodeName.STORE);
         }
@@ -73,12 +94,12 @@ public record ClusterLayout(
         return listNodes().stream().filter(node -> node.kind() == kind).toList();
     }
 
-    /** Returns the Kafka address of a broker, the RPC address of a controller, or the S3 address of the store. */
+    /** Returns the Kafka address of a broker or a reader, the RPC address of a controller, or the S3 address of the store. */
     public Endpoint getAddress(NodeName node) {
         return new Endpoint(HOST, listPorts(node).getFirst());
     }
 
-    /** Returns every port of {@code node}. The last one of a broker or a controller is its HTTP port. */
+    /** Returns every port of {@code node}. Except for the store, the last one is its HTTP port. */
     public List<Integer> listPorts(NodeName node) {
         return switch (node.kind()) {
             case BROKER -> {
@@ -89,15 +110,27 @@ public record ClusterLayout(
                 int port = basePort + CONTROLLER_PORT_OFFSET + 3 * (node.id() - 1);
                 yield List.of(port, port + 1, port + 2);
             }
+            case READER -> {
+                int port = basePort + READER_PORT_OFFSET + node.id() - 1;
+                yield List.of(port, port + MAX_READER_COUNT);
+            }
             case STORE -> List.of(basePort + STORE_PORT_OFFSET, basePort + STORE_PORT_OFFSET + 1);
         };
     }
 
     @JsonIgnore
     public String getBootstrapServers() {
-        return listNodes(NodeName.Kind.BROKER).stream()
-                .map(broker -> getAddress(broker).toString())
-                .collect(Collectors.joining(","));
+        return formatAddresses(NodeName.Kind.BROKER);
+    }
+
+    /** Returns the bootstrap servers of the jobs that replay history; empty without readers. */
+    @JsonIgnore
+    public String getReaderServers() {
+        return formatAddresses(NodeName.Kind.READER);
+    }
+
+    private String formatAddresses(NodeName.Kind kind) {
+        return listNodes(kind).stream().map(node -> getAddress(node).toString()).collect(Collectors.joining(","));
     }
 
     @JsonIgnore
@@ -105,7 +138,7 @@ public record ClusterLayout(
         return s3Endpoint != null ? s3Endpoint : URI.create("http://" + getAddress(NodeName.STORE));
     }
 
-    /** Returns the settings of a broker or controller that follow from the layout. */
+    /** Returns the settings of a broker, controller or reader that follow from the layout. */
     SortedMap<String, String> createNodeSettings(NodeName node) {
         SortedMap<String, String> settings = new TreeMap<>();
         settings.put("role", node.kind().name().toLowerCase(Locale.ROOT));
@@ -117,6 +150,9 @@ public record ClusterLayout(
                         .map(controller -> controller.id() + "@" + getAddress(controller))
                         .collect(Collectors.joining(",")));
         settings.put("listen.address", getAddress(node).toString());
+        if (node.kind() == NodeName.Kind.READER) {
+            settings.put("http.port", listPorts(node).getLast().toString());
+        }
         settings.put("store.endpoint", getStoreEndpoint().toString());
         settings.put("store.bucket", bucket);
         return settings;

@@ -54,6 +54,14 @@ final class ClusterStartCommand extends BaseCommand {
     @Nullable
     Integer brokerCount;
 
+    @Option(
+            names = "--readers",
+            paramLabel = "N",
+            description =
+                    "Read-only nodes that serve the bucket. Default: 0. A larger number adds readers to an existing cluster.")
+    @Nullable
+    Integer readerCount;
+
     @Option(names = "--controllers", paramLabel = "N", description = "Default: 3.")
     @Nullable
     Integer controllerCount;
@@ -95,7 +103,7 @@ final class ClusterStartCommand extends BaseCommand {
             names = "--node",
             paramLabel = "NAME",
             converter = NodeName.Converter.class,
-            description = "Start only broker-N, controller-N or store.")
+            description = "Start only broker-N, controller-N, reader-N or store.")
     @Nullable
     NodeName node;
 
@@ -105,7 +113,7 @@ final class ClusterStartCommand extends BaseCommand {
             description = "How long to wait for the nodes. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 120;
 
-    record Result(String bootstrapServers, String directory, URI storeEndpoint, String bucket) {}
+    record Result(String bootstrapServers, String readerServers, String directory, URI storeEndpoint, String bucket) {}
 
     @Override
     protected void runCommand() throws IOException, InterruptedException {
@@ -135,14 +143,18 @@ final class ClusterStartCommand extends BaseCommand {
         printResult(
                 new Result(
                         layout.getBootstrapServers(),
+                        layout.getReaderServers(),
                         directory.getPath().toString(),
                         layout.getStoreEndpoint(),
                         layout.bucket()),
-                "%s is running in %s%nBootstrap servers: %s%nObject store:      %s (bucket %s)"
+                "%s is running in %s%nBootstrap servers: %s%n%sObject store:      %s (bucket %s)"
                         .formatted(
                                 node == null ? "The cluster" : node,
                                 directory.getPath(),
                                 layout.getBootstrapServers(),
+                                layout.readerCount() == 0
+                                        ? ""
+                                        : "Readers:           %s%n".formatted(layout.getReaderServers()),
                                 layout.getStoreEndpoint(),
                                 layout.bucket()));
     }
@@ -174,7 +186,8 @@ final class ClusterStartCommand extends BaseCommand {
                     Objects.requireNonNullElse(basePort, defaults.basePort()),
                     s3Endpoint != null ? s3Endpoint : defaults.s3Endpoint(),
                     Objects.requireNonNullElse(s3Bucket, defaults.bucket()),
-                    Objects.requireNonNullElse(brokerCpus, defaults.brokerCpus()));
+                    Objects.requireNonNullElse(brokerCpus, defaults.brokerCpus()),
+                    Objects.requireNonNullElse(readerCount, defaults.readerCount()));
         } catch (IllegalArgumentException invalid) {
             throw createUsageError(FailureMessages.describeFailure(invalid));
         }
@@ -182,6 +195,9 @@ final class ClusterStartCommand extends BaseCommand {
             checkUsage(
                     layout.brokerCount() >= saved.brokerCount(),
                     "--brokers cannot be below the saved value " + saved.brokerCount());
+            checkUsage(
+                    layout.readerCount() >= saved.readerCount(),
+                    "--readers cannot be below the saved value " + saved.readerCount());
             checkUnchanged("--controllers", saved.controllerCount(), layout.controllerCount());
             checkUnchanged("--base-port", saved.basePort(), layout.basePort());
             checkUnchanged("--s3-endpoint", saved.getStoreEndpoint(), layout.getStoreEndpoint());

@@ -64,7 +64,7 @@ public final class ClusterStarter {
     public void waitUntilReady(List<NodeName> nodes, Duration timeout) throws IOException, InterruptedException {
         List<NodeName> pendingNodes = new ArrayList<>(nodes);
         boolean quorumRunning = isControllerQuorumRunning(directory, layout);
-        if (!quorumRunning && pendingNodes.removeIf(node -> node.kind() == Kind.BROKER)) {
+        if (!quorumRunning && pendingNodes.removeIf(node -> node.kind() == Kind.BROKER || node.kind() == Kind.READER)) {
             messageSink.accept(
                     "Most controllers are stopped. A started broker serves requests once they have a quorum.");
         }
@@ -130,7 +130,13 @@ public final class ClusterStarter {
                         layout.brokerCpus().isEmpty()
                                 ? null
                                 : layout.brokerCpus().get(node.name().id() - 1),
-                        jvmOptions.getBrokerOptions(layout.brokerCount()),
+                        jvmOptions.getBrokerOptions(layout.brokerCount() + layout.readerCount()),
+                        serverArguments,
+                        environment);
+            case READER ->
+                node.startProcess(
+                        null,
+                        jvmOptions.getBrokerOptions(layout.brokerCount() + layout.readerCount()),
                         serverArguments,
                         environment);
             case CONTROLLER -> node.startProcess(null, jvmOptions.getDefaultOptions(), serverArguments, environment);
@@ -162,6 +168,15 @@ public final class ClusterStarter {
     private boolean isNodeReady(NodeName node, List<NodeName> nodes) {
         if (!PortRange.isPortListening(layout.getAddress(node).port())) {
             return false;
+        }
+        if (node.kind() == Kind.READER) {
+            return describeCluster(node)
+                    .map(cluster -> cluster.readers().stream()
+                            .map(reader -> NodeName.nameReader(reader.readerId()))
+                            .toList())
+                    .filter(readers ->
+                            nodes.stream().allMatch(other -> other.kind() != Kind.READER || readers.contains(other)))
+                    .isPresent();
         }
         if (node.kind() != Kind.BROKER) {
             return true;

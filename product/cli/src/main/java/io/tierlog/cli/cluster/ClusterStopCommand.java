@@ -22,7 +22,7 @@ final class ClusterStopCommand extends BaseCommand {
             names = "--node",
             paramLabel = "NAME",
             converter = NodeName.Converter.class,
-            description = "Stop only broker-N, controller-N or store.")
+            description = "Stop only broker-N, controller-N, reader-N or store.")
     @Nullable
     NodeName node;
 

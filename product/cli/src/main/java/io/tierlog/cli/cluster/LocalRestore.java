@@ -38,7 +38,7 @@ public final class LocalRestore {
     public void requireErasedCluster() {
         for (NodeName name : layout.listNodes()) {
             NodeDirectory node = directory.getNode(name);
-            if (name.kind() != NodeName.Kind.STORE && node.isRunning()) {
+            if (name.kind() != NodeName.Kind.STORE && name.kind() != NodeName.Kind.READER && node.isRunning()) {
                 throw new CommandException(
                         "%s is running; stop all brokers and controllers before a restore".formatted(name));
             }

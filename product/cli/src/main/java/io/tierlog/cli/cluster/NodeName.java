@@ -9,10 +9,11 @@ import picocli.CommandLine;
 public record NodeName(Kind kind, int id) {
     public static final NodeName STORE = new NodeName(Kind.STORE, 1);
 
-    private static final Pattern NUMBERED_NAME = Pattern.compile("(broker|controller)-([1-9]\\d{0,3})");
+    private static final Pattern NUMBERED_NAME = Pattern.compile("(broker|controller|reader)-([1-9]\\d{0,3})");
 
     /** In the order in which a full stop ends them. */
     public enum Kind {
+        READER,
         BROKER,
         CONTROLLER,
         STORE
@@ -26,13 +27,18 @@ public record NodeName(Kind kind, int id) {
         return new NodeName(Kind.CONTROLLER, id);
     }
 
+    public static NodeName nameReader(int id) {
+        return new NodeName(Kind.READER, id);
+    }
+
     public static NodeName parseName(String name) {
         if (name.equals(STORE.toString())) {
             return STORE;
         }
         Matcher matcher = NUMBERED_NAME.matcher(name);
         if (!matcher.matches()) {
-            throw new CommandLine.TypeConversionException("'" + name + "' is not broker-N, controller-N or store");
+            throw new CommandLine.TypeConversionException(
+                    "'" + name + "' is not broker-N, controller-N, reader-N or store");
         }
         return new NodeName(
                 Kind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), Integer.parseInt(matcher.group(2)));

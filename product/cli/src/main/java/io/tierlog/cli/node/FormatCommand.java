@@ -24,7 +24,7 @@ public final class FormatCommand extends BaseCommand {
         NodeConfig config = configOption.loadConfig();
         if (config.role() != NodeConfig.Role.CONTROLLER) {
             throw new CommandException(
-                    "format needs a configuration with role=controller; a broker needs no formatting");
+                    "format needs a configuration with role=controller; a broker needs no formatting, nor does a reader");
         }
         ControllerProcess.format(config);
         printResult(

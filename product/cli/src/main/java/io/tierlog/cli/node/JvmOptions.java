@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /** The JVM options of every long-running process, for {@code bin/tierlog} and for the local cluster launcher. */
 public final class JvmOptions {
-    /** Overrides a broker's memory, heap and direct memory together. */
+    /** Overrides the memory of a broker or a reader, heap and direct memory together. */
     public static final String BROKER_MEMORY_VARIABLE = "TIERLOG_JAVA_BROKER_MEMORY_MIB";
 
     /** Options separated by white space. They come last, so they take precedence. */
@@ -56,7 +56,7 @@ public final class JvmOptions {
         }
     }
 
-    /** Returns the options of one of {@code brokerCount} brokers that share this machine. */
+    /** Returns the options of one of {@code brokerCount} brokers and readers that share this machine. */
     public List<String> getBrokerOptions(int brokerCount) {
         long machineMemoryMib =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
@@ -120,7 +120,7 @@ public final class JvmOptions {
             Path configFile = arguments.length == 1
                     ? null
                     : Path.of(arguments[arguments.length - 1].replaceFirst("^--config=", ""));
-            return NodeConfig.load(configFile, environment).role() == NodeConfig.Role.BROKER;
+            return NodeConfig.load(configFile, environment).role() != NodeConfig.Role.CONTROLLER;
         } catch (RuntimeException _) {
             // The command itself reports the wrong usage or the invalid configuration.
             return false;

@@ -7,6 +7,7 @@ import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.BrokerProcess;
+import io.tierlog.server.ReaderProcess;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -16,7 +17,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** Runs one node until it gets a termination signal. */
-@Command(name = "server", description = "Run one broker or controller in the foreground. SIGTERM stops it gracefully.")
+@Command(
+        name = "server",
+        description = "Run one broker, controller or reader in the foreground. SIGTERM stops it gracefully.")
 public final class ServerCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
 
@@ -30,8 +33,12 @@ public final class ServerCommand implements Callable<Integer> {
         AutoCloseable node = switch (config.role()) {
             case BROKER -> BrokerProcess.start(config);
             case CONTROLLER -> ControllerProcess.start(config);
+            case READER -> ReaderProcess.start(config);
         };
-        Thread.ofVirtual().name("bucket-check").start(() -> checkBucket(config));
+        // The check writes, and the credentials of a reader may be read-only.
+        if (config.role() != NodeConfig.Role.READER) {
+            Thread.ofVirtual().name("bucket-check").start(() -> checkBucket(config));
+        }
         return ForegroundService.runUntilSignal(node);
     }
 

@@ -56,6 +56,9 @@ public final class StatusCommand extends ClientCommand {
                 .append(formatClocks(status.clocks()))
                 .append(formatProblems(status.problems()));
         text.append('\n').append(formatBrokers(status.brokers()));
+        if (!status.readers().isEmpty()) {
+            text.append('\n').append(formatReaders(status.readers()));
+        }
         List<Topic> topics =
                 status.topics().stream().filter(entry -> !entry.internal()).toList();
         text.append('\n').append(topics.isEmpty() ? "No topics\n" : formatTopics(topics));
@@ -188,6 +191,16 @@ public final class StatusCommand extends ClientCommand {
                     usage.timeUntilFullMs() < 0 ? null : Units.formatDuration(usage.timeUntilFullMs()),
                     usage.storeErrorCount());
         }
+        return table;
+    }
+
+    private static TextTable formatReaders(List<ClusterStatus.Reader> readers) {
+        TextTable table = new TextTable("READER", "ADDRESS", "RACK", "STATE");
+        readers.forEach(reader -> table.addRow(
+                reader.readerId(),
+                reader.address(),
+                reader.rack(),
+                reader.storeFailure() == null ? "active" : "store failing"));
         return table;
     }
 

@@ -114,7 +114,7 @@ class ClusterStatusTest {
     void warnsBeforeTheDisabledDeletionQueueIsFull() {
         IntFunction<ClusterStatus> createStatus = deletionCount -> ClusterStatus.joinDescriptions(
                 new ClusterDescription(
-                        new UUID(2, 2), 1, NOW_MS, deletionCount, 1, true, List.of(), List.of(), List.of()),
+                        new UUID(2, 2), 1, NOW_MS, deletionCount, 1, true, List.of(), List.of(), List.of(), List.of()),
                 Map.of(),
                 Map.of());
 
@@ -159,7 +159,8 @@ class ClusterStatusTest {
                         controllerReachable ? null : "its log is old",
                         null)),
                 List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status, null)),
-                List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions), null)));
+                List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions), null)),
+                List.of());
         return ClusterStatus.joinDescriptions(
                 cluster,
                 broker == null ? Map.of() : Map.of(1, broker),

@@ -15,12 +15,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The validated settings of one node, with the defaults applied. Both roles accept every key. The factory methods throw
+ * The validated settings of one node, with the defaults applied. All roles accept every key. The factory methods throw
  * {@link ConfigException}.
  *
  * @param dataDirectory absolute
  * @param controllers the controller RPC addresses by node id; Raft uses the next port
- * @param listenAddress the Kafka listener of a broker, or the RPC listener of a controller; the node's other ports bind
+ * @param listenAddress the Kafka listener of a broker or a reader, or the RPC listener of a controller; the node's other ports bind
  *     to the same host
  * @param advertisedHost the host at which clients and other nodes reach this node
  * @param external null without a second client listener, and for a controller
@@ -50,11 +50,13 @@ public record NodeConfig(
         boolean autoCreateTopics) {
     private static final Endpoint DEFAULT_BROKER_ADDRESS = new Endpoint("127.0.0.1", 9092);
     private static final int MAX_DEFAULT_SHARD_COUNT = 8;
+    private static final int MAX_READER_ID = 999_999;
 
     /** What a node does. */
     public enum Role {
         BROKER,
-        CONTROLLER
+        CONTROLLER,
+        READER
     }
 
     /** The {@code external.*} settings: a second client listener, whose Metadata responses contain addresses of the same kind. */
@@ -128,10 +130,14 @@ public record NodeConfig(
         Role role = Settings.ROLE.getRequiredValue(values);
         int nodeId = Settings.NODE_ID.getRequiredValue(values);
         SortedMap<Integer, Endpoint> controllers = Settings.CONTROLLERS.getRequiredValue(values);
-        Endpoint defaultAddress = role == Role.BROKER ? DEFAULT_BROKER_ADDRESS : controllers.get(nodeId);
+        Endpoint defaultAddress = role != Role.CONTROLLER ? DEFAULT_BROKER_ADDRESS : controllers.get(nodeId);
         if (defaultAddress == null) {
             throw new ConfigException("Invalid setting node.id=%d: a controller needs an entry in controllers=%s"
                     .formatted(nodeId, values.get(Settings.CONTROLLERS.key())));
+        }
+        if (role == Role.READER && nodeId > MAX_READER_ID) {
+            throw new ConfigException(
+                    "Invalid setting node.id=%d: the id of a reader is at most %d".formatted(nodeId, MAX_READER_ID));
         }
         Endpoint listenAddress = Settings.LISTEN_ADDRESS.findValue(values).orElse(defaultAddress);
         int port = listenAddress.port();
@@ -143,13 +149,13 @@ public record NodeConfig(
                 listenAddress,
                 Settings.ADVERTISED_HOST
                         .findValue(values)
-                        .orElse((role == Role.BROKER ? listenAddress : defaultAddress).host()),
-                role == Role.BROKER ? parseExternal(values) : null,
+                        .orElse((role != Role.CONTROLLER ? listenAddress : defaultAddress).host()),
+                role != Role.CONTROLLER ? parseExternal(values) : null,
                 new Replication(
                         Settings.REPLICATION_ADVERTISED_HOST.findValue(values).orElse(null),
                         Settings.REPLICATION_PORT.findValue(values).orElse(port + 50),
                         Settings.REPLICATION_COMPRESSION.findValue(values).orElse(true)),
-                Settings.HTTP_PORT.findValue(values).orElse(port + (role == Role.BROKER ? 100 : 2)),
+                Settings.HTTP_PORT.findValue(values).orElse(port + (role != Role.CONTROLLER ? 100 : 2)),
                 SecurityConfig.parse(values),
                 Settings.RACK.findValue(values).orElse(null),
                 Store.parse(values),
@@ -260,7 +266,7 @@ public record NodeConfig(
         reservePort(usesByPort, listenAddress.port(), Settings.LISTEN_ADDRESS.key());
         if (role == Role.BROKER) {
             reservePort(usesByPort, replication.port(), Settings.REPLICATION_PORT.key());
-        } else {
+        } else if (role == Role.CONTROLLER) {
             reservePort(usesByPort, listenAddress.port() + 1, "Raft port");
         }
         reservePort(usesByPort, httpPort, Settings.HTTP_PORT.key());

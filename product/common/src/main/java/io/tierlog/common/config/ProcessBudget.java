@@ -102,6 +102,19 @@ public record ProcessBudget(
                 divideDescriptors(openFileLimit, heap.connectionBytes() / CONNECTION_HEAP_BYTES));
     }
 
+    /** Like {@link #divideLimits}, for a reader: the memory of logs, writes, groups and compaction goes to cold reads. */
+    public static ProcessBudget divideReaderLimits(
+            long directMemoryBytes, long heapBytes, long openFileLimit, int shardCount) {
+        long partBytes = directMemoryBytes / 16;
+        Heap heap = new Heap(0, 0, heapBytes / 4, 0, heapBytes / 4, heapBytes / 2);
+        return new ProcessBudget(
+                shardCount,
+                0,
+                new DirectMemory(0, partBytes, 2 * partBytes, 3 * partBytes, 9 * partBytes, partBytes),
+                heap,
+                divideDescriptors(openFileLimit, heap.connectionBytes() / CONNECTION_HEAP_BYTES));
+    }
+
     private static DirectMemory divideDirectMemory(long totalBytes, long storageBytes) {
         long requestBytes = totalBytes * 7 / 32;
         long fetchBytes = totalBytes * 3 / 32;

@@ -176,7 +176,8 @@ final class Settings {
         return switch (value.toLowerCase(Locale.ROOT)) {
             case "broker" -> Role.BROKER;
             case "controller" -> Role.CONTROLLER;
-            default -> throw new IllegalArgumentException("expected broker or controller");
+            case "reader" -> Role.READER;
+            default -> throw new IllegalArgumentException("expected broker, controller or reader");
         };
     }
 

@@ -44,5 +44,11 @@ public sealed interface BrokerMessage {
             long previousBrokerEpoch,
             @Nullable AssignmentSnapshot assignments) implements BrokerMessage {}
 
+    /** Opens the session of a reader, whose id is in {@code hello}. The session gets the same images as a broker's. */
+    record ReaderHello(Hello hello) implements BrokerMessage {}
+
+    /** Keeps a reader in the controller's list. It is sent only while the reader has the current image. */
+    record ReaderHeartbeat(ReaderRegistration reader) implements BrokerMessage {}
+
     record Request(long requestId, ControllerRequest<?> request) implements BrokerMessage {}
 }

@@ -1,6 +1,8 @@
 package io.tierlog.metadata.wire;
 
 import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.codec.MetadataCodec;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,9 @@ public sealed interface ControllerMessage {
 
     /** The broker has the controller's current image, and receives each further delta as it commits. */
     record Synchronized() implements ControllerMessage {}
+
+    /** The running readers in id order. It is sent on change, and to a new session unless it is empty. */
+    record ReaderList(List<ReaderRegistration> readers) implements ControllerMessage {}
 
     record RegistrationRefused(String message) implements ControllerMessage {}
 

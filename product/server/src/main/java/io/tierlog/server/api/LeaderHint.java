@@ -1,5 +1,6 @@
 package io.tierlog.server.api;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
@@ -15,7 +16,8 @@ public record LeaderHint(BrokerRegistration leader, int leaderEpoch) {
             return null;
         }
         Partition partition = image.getPartition(partitionId);
-        if (partition == null) {
+        // A reader has no leader epochs, and clients take a hint only for a newer one.
+        if (partition == null || partition.state().leaderEpoch() == LogPosition.NO_EPOCH) {
             return null;
         }
         BrokerRegistration leader = image.getBroker(ImageQueries.getListedLeaderId(image, partition.state()));

@@ -10,12 +10,20 @@ import java.util.Objects;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
-/** The origin of one request. {@code connection} is used only on its shard; the handler runs on {@code loop}. */
+/**
+ * The origin of one request. The handler runs on {@code loop}.
+ *
+ * @param clientConnection used only on its shard; null for a group request that a reader has forwarded
+ */
 public record RequestContext(
         RequestHeader header,
-        ClientConnection connection,
+        @Nullable ClientConnection clientConnection,
         @Nullable Permissions grantedPermissions,
         EventLoop loop) {
+    public ClientConnection connection() {
+        return Objects.requireNonNull(clientConnection);
+    }
+
     /** Returns what the sender could do when the request arrived. A login request has no permissions. */
     public Permissions getPermissions() {
         return Objects.requireNonNull(grantedPermissions);
@@ -23,7 +31,7 @@ public record RequestContext(
 
     /** Returns the address of {@code broker} for the listener on which the request arrived. */
     public Endpoint selectAddress(BrokerRegistration broker) {
-        return broker.selectClientAddress(connection.isExternal());
+        return broker.selectClientAddress(connection().isExternal());
     }
 
     public Requester getRequester() {

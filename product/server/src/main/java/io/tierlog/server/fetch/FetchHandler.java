@@ -1,7 +1,7 @@
 package io.tierlog.server.fetch;
 
-import io.tierlog.broker.LogService;
 import io.tierlog.broker.fetch.ReadClient;
+import io.tierlog.broker.fetch.ReadService;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -42,14 +42,14 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
     private static final int MAX_TRACKED_PARTITIONS = 500_000;
 
     private final ShardMetadata metadata;
-    private final LogService logService;
+    private final ReadService readService;
     private final ClientQuotas quotas;
     private int trackedPartitionCount;
     private int lastSessionId;
 
-    public FetchHandler(ShardMetadata metadata, LogService logService, ClientQuotas quotas) {
+    public FetchHandler(ShardMetadata metadata, ReadService readService, ClientQuotas quotas) {
         this.metadata = metadata;
-        this.logService = logService;
+        this.readService = readService;
         this.quotas = quotas;
     }
 
@@ -157,7 +157,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         // A client gets no larger share of the cold reads by opening more connections.
         String shareKey = connection.getSession().requireUserName() + "\n"
                 + context.header().clientId();
-        ReadSession reader = logService.openReadSession(
+        ReadSession reader = readService.openReadSession(
                 new ReadClient(connection.getRemoteAddress().toString(), shareKey));
         FetchSession session = new FetchSession(
                 lastSessionId, usesTopicIds(context), reader, change -> trackedPartitionCount += change);

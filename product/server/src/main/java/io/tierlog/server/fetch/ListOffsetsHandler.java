@@ -1,7 +1,7 @@
 package io.tierlog.server.fetch;
 
-import io.tierlog.broker.LogService;
 import io.tierlog.broker.admin.ListedOffset;
+import io.tierlog.broker.fetch.ReadService;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
@@ -36,11 +36,11 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
     private static final short FIRST_OFFSET_NOT_AVAILABLE_VERSION = 5;
 
     private final ShardMetadata metadata;
-    private final LogService logService;
+    private final ReadService readService;
 
-    public ListOffsetsHandler(ShardMetadata metadata, LogService logService) {
+    public ListOffsetsHandler(ShardMetadata metadata, ReadService readService) {
         this.metadata = metadata;
-        this.logService = logService;
+        this.readService = readService;
     }
 
     @Override
@@ -93,7 +93,7 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
                     Errors.UNSUPPORTED_VERSION,
                     "timestamp=%d is not defined in version=%d".formatted(timestamp, request.version()));
         }
-        return logService.listOffset(
+        return readService.listOffset(
                 ImageQueries.requirePartition(image, topicName, partition.partitionIndex()),
                 partition.currentLeaderEpoch(),
                 timestamp,

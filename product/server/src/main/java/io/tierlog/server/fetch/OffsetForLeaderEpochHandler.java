@@ -1,6 +1,6 @@
 package io.tierlog.server.fetch;
 
-import io.tierlog.broker.LogService;
+import io.tierlog.broker.fetch.ReadService;
 import io.tierlog.common.KeyedEntries;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.Permissions;
@@ -24,11 +24,11 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 /** Answers OffsetForLeaderEpoch, with which consumers validate their position after a leader change. */
 public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForLeaderEpochRequest> {
     private final ShardMetadata metadata;
-    private final LogService logService;
+    private final ReadService readService;
 
-    public OffsetForLeaderEpochHandler(ShardMetadata metadata, LogService logService) {
+    public OffsetForLeaderEpochHandler(ShardMetadata metadata, ReadService readService) {
         this.metadata = metadata;
-        this.logService = logService;
+        this.readService = readService;
     }
 
     @Override
@@ -54,7 +54,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetsForL
                 collector.addOperation(
                         () -> {
                             permissions.requireTopic(topic.topic(), AclOperation.DESCRIBE);
-                            return logService.findEpochEnd(
+                            return readService.findEpochEnd(
                                     ImageQueries.requirePartition(image, topic.topic(), partition.partition()),
                                     partition.currentLeaderEpoch(),
                                     partition.leaderEpoch());

@@ -73,7 +73,7 @@ public final class MembershipHandlers {
         // Kafka's tools expect the leading slash.
         return new RequestOrigin(
                 context.header().clientId(),
-                "/" + context.connection().getRemoteAddress().getAddress().getHostAddress(),
+                "/" + context.getRequester().address(),
                 context.getVersion(),
                 name -> context.getPermissions().allowsTopic(name, AclOperation.DESCRIBE));
     }

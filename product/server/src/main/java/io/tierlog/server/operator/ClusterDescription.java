@@ -5,6 +5,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DemotionCause;
+import io.tierlog.metadata.wire.ReaderRegistration;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param controllers as reported to the answering broker
  * @param brokers every registered broker, fenced ones included, in id order
  * @param topics in name order, the internal offsets topic included
+ * @param readers the running readers, in id order
  */
 public record ClusterDescription(
         UUID clusterId,
@@ -27,7 +29,8 @@ public record ClusterDescription(
         boolean controllerReachable,
         List<ControllerStatus> controllers,
         List<BrokerEntry> brokers,
-        List<TopicEntry> topics) {
+        List<TopicEntry> topics,
+        List<ReaderRegistration> readers) {
 
     /** One broker; {@code address} is its Kafka listener. */
     public record BrokerEntry(

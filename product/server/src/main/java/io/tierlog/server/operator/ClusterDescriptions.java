@@ -1,25 +1,46 @@
 package io.tierlog.server.operator;
 
 import io.tierlog.broker.control.ControllerStatus;
+import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.wire.ReaderRegistration;
+import io.tierlog.server.api.ShardMetadata;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Converts a metadata image into the operator API's description. */
 public final class ClusterDescriptions {
     private ClusterDescriptions() {}
 
+    /** Describes the image of {@code metadata} on {@code worker}, after an attempt to confirm it. Called on the shard. */
+    public static CompletableFuture<ClusterDescription> describeCluster(
+            ShardMetadata metadata,
+            Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses,
+            Supplier<List<ReaderRegistration>> readers,
+            Worker worker) {
+        return metadata.confirmImage().handle((_, failure) -> failure == null).thenCompose(confirmed -> {
+            MetadataImage image = metadata.getImage();
+            return controllerStatuses
+                    .get()
+                    .thenCompose(controllers -> worker.submit(
+                            () -> describeImage(image, metadata.getBrokerId(), confirmed, controllers, readers.get())));
+        });
+    }
+
     static ClusterDescription describeImage(
             MetadataImage image,
             int answeringBrokerId,
             boolean controllerReachable,
-            List<ControllerStatus> controllers) {
+            List<ControllerStatus> controllers,
+            List<ReaderRegistration> readers) {
         return new ClusterDescription(
                 image.clusterId(),
                 image.generation(),
@@ -41,7 +62,8 @@ public final class ClusterDescriptions {
                 image.topics().values().stream()
                         .sorted(Comparator.comparing(Topic::name))
                         .map(topic -> describeTopic(topic, image.clusterTimeMs()))
-                        .toList());
+                        .toList(),
+                readers);
     }
 
     private static ClusterDescription.TopicEntry describeTopic(Topic topic, long clusterTimeMs) {

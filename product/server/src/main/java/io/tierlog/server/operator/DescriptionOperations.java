@@ -4,7 +4,7 @@ import io.tierlog.broker.LogService;
 import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Worker;
-import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.wire.ReaderRegistration;
 import io.tierlog.server.api.DiskUsage;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.lag.GroupLag;
@@ -20,6 +20,7 @@ public final class DescriptionOperations {
     private final ShardMetadata metadata;
     private final LogService logService;
     private final Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses;
+    private final Supplier<List<ReaderRegistration>> readers;
     private final Supplier<TieringStatus> tieringStatus;
     private final Supplier<List<Integer>> unreachableBrokerIds;
     private final Supplier<List<GroupLag>> groupLags;
@@ -31,6 +32,7 @@ public final class DescriptionOperations {
             ShardMetadata metadata,
             LogService logService,
             Supplier<CompletableFuture<List<ControllerStatus>>> controllerStatuses,
+            Supplier<List<ReaderRegistration>> readers,
             Supplier<TieringStatus> tieringStatus,
             Supplier<List<Integer>> unreachableBrokerIds,
             Supplier<List<GroupLag>> groupLags,
@@ -40,6 +42,7 @@ public final class DescriptionOperations {
         this.metadata = metadata;
         this.logService = logService;
         this.controllerStatuses = controllerStatuses;
+        this.readers = readers;
         this.tieringStatus = tieringStatus;
         this.unreachableBrokerIds = unreachableBrokerIds;
         this.groupLags = groupLags;
@@ -49,13 +52,7 @@ public final class DescriptionOperations {
     }
 
     public CompletableFuture<ClusterDescription> describeCluster() {
-        return metadata.confirmImage().handle((_, failure) -> failure == null).thenCompose(confirmed -> {
-            MetadataImage image = metadata.getImage();
-            return controllerStatuses
-                    .get()
-                    .thenCompose(controllers -> worker.submit(() ->
-                            ClusterDescriptions.describeImage(image, metadata.getBrokerId(), confirmed, controllers)));
-        });
+        return ClusterDescriptions.describeCluster(metadata, controllerStatuses, readers, worker);
     }
 
     public CompletableFuture<BrokerDescription> describeBroker() {

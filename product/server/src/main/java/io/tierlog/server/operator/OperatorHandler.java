@@ -9,36 +9,26 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.server.api.FutureExchange;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
-import io.tierlog.server.network.ClientConnection;
-import io.tierlog.server.network.Exchange;
-import io.tierlog.server.network.ResponseWriter;
-import io.tierlog.server.security.AccessRules;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests of the operator API on one shard. */
-public final class OperatorHandler {
+public final class OperatorHandler implements OperatorDispatcher.Handler {
     private final ShardMetadata metadata;
     private final ExportOperations export;
     private final LogService logService;
     private final DescriptionOperations descriptions;
     private final VerificationOperations verification;
     private final Worker worker;
-    private final boolean requiresAuthentication;
 
     public OperatorHandler(
             ShardMetadata metadata,
@@ -46,42 +36,17 @@ public final class OperatorHandler {
             LogService logService,
             DescriptionOperations descriptions,
             VerificationOperations verification,
-            Worker worker,
-            boolean requiresAuthentication) {
+            Worker worker) {
         this.metadata = metadata;
         this.export = export;
         this.logService = logService;
         this.descriptions = descriptions;
         this.verification = verification;
         this.worker = worker;
-        this.requiresAuthentication = requiresAuthentication;
     }
 
-    /** Parses the header of an operator request; {@code request} is a heap copy of the frame. */
-    public Exchange parseRequest(ClientConnection connection, Permissions permissions, ByteBuffer request) {
-        RequestHeaderData header =
-                new RequestHeaderData(new ByteBufferAccessor(request), OperatorProtocol.REQUEST_HEADER_VERSION);
-        byte[] body = new byte[request.remaining()];
-        request.get(body);
-        return new FutureExchange(
-                connection,
-                metadata.getEventLoop(),
-                header.correlationId(),
-                false,
-                // The description of a large cluster takes too long to encode on a shard.
-                () -> handleRequest(permissions, OperatorProtocol.decodeRequest(header.requestApiVersion(), body))
-                        .thenCompose(result -> worker.submit(() -> createBody(OperatorProtocol.encodeResult(result)))),
-                failure -> createBody(OperatorProtocol.encodeFailure(failure)));
-    }
-
-    private static Consumer<ResponseWriter> createBody(byte[] encoded) {
-        return writer -> writer.writeByteArray(encoded);
-    }
-
-    private CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request) {
-        if (requiresAuthentication) {
-            AccessRules.authorizeOperatorRequest(permissions, request.getClass());
-        }
+    @Override
+    public CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request) {
         Requester requester = permissions.getRequester();
         return switch (request) {
             case OperatorRequest.ConfirmMetadata _ -> metadata.confirmImage().thenApply(_ -> true);

@@ -2,6 +2,7 @@ package io.tierlog.server.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.LogService;
+import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.participant.TransactionalWrite;
@@ -11,12 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the batches of one event loop's Produce requests to the shards of their partitions. Owned by that loop. */
 public final class BatchAppender {
-    private final LogService logService;
+    /** Has the contract of {@link LogService#appendBatch}. */
+    public interface Target {
+        CompletableFuture<Void> appendBatch(
+                PartitionId partitionId,
+                int leaderEpoch,
+                ByteBuf records,
+                boolean waitForIsr,
+                int timeoutMs,
+                @Nullable TransactionalWrite transaction,
+                AppendCallback callback);
+    }
+
+    private final Target target;
     private final int shardCount;
     private final Consumer<Throwable> fatalErrorHandler;
 
-    public BatchAppender(LogService logService, int shardCount, Consumer<Throwable> fatalErrorHandler) {
-        this.logService = logService;
+    public BatchAppender(Target target, int shardCount, Consumer<Throwable> fatalErrorHandler) {
+        this.target = target;
         this.shardCount = shardCount;
         this.fatalErrorHandler = fatalErrorHandler;
     }
@@ -35,7 +48,7 @@ public final class BatchAppender {
             @Nullable TransactionalWrite transaction,
             PartitionAppend append) {
         try {
-            return logService.appendBatch(
+            return target.appendBatch(
                     partitionId, LogPosition.NO_EPOCH, records, waitsForIsr, timeoutMs, transaction, append);
         } catch (RuntimeException | Error e) {
             // The log may be half changed, and Netty would only log an exception in a channel handler.

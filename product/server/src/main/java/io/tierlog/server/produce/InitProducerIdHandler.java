@@ -6,11 +6,11 @@ import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardMetadata;
-import io.tierlog.server.transaction.TransactionHandlers;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +21,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequest> {
     private final ShardMetadata metadata;
-    private final TransactionHandlers transactions;
+    private final ApiHandler<InitProducerIdRequest> transactionalHandler;
     private final ArrayDeque<CompletableFuture<InitProducerIdResponseData>> waiters = new ArrayDeque<>();
     private long nextId;
     private long endId;
     private @Nullable ProducerIdBlock spareBlock;
     private boolean allocating;
 
-    public InitProducerIdHandler(ShardMetadata metadata, TransactionHandlers transactions) {
-        this.transactions = transactions;
+    /** {@code transactionalHandler} answers the requests that have a transactional id. */
+    public InitProducerIdHandler(ShardMetadata metadata, ApiHandler<InitProducerIdRequest> transactionalHandler) {
+        this.transactionalHandler = transactionalHandler;
         this.metadata = metadata;
     }
 
@@ -56,10 +57,10 @@ public final class InitProducerIdHandler implements ApiHandler<InitProducerIdReq
     }
 
     @Override
-    public CompletableFuture<InitProducerIdResponseData> handleRequest(
+    public CompletableFuture<? extends ApiMessage> handleRequest(
             RequestContext context, InitProducerIdRequest request) {
         if (request.data().transactionalId() != null) {
-            return transactions.initProducer(context, request);
+            return transactionalHandler.handleRequest(context, request);
         }
         if (!context.getPermissions().allowsWritingSomeTopic()) {
             context.getPermissions().requireCluster(AclOperation.IDEMPOTENT_WRITE);

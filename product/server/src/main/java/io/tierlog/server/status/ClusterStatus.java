@@ -42,6 +42,7 @@ public record ClusterStatus(
         ClockStatus clocks,
         List<GroupLag> groupLags,
         List<Broker> brokers,
+        List<Reader> readers,
         List<Topic> topics) {
 
     private static final int MAX_LAG_COUNT = 1000;
@@ -84,6 +85,13 @@ public record ClusterStatus(
             long uploadedBytes,
             long scrubbedObjectCount,
             long repairedObjectCount) {}
+
+    /** One running reader; {@code storeFailure} is null unless its recent reads have failed. */
+    public record Reader(
+            int readerId,
+            String address,
+            @Nullable String rack,
+            @Nullable String storeFailure) {}
 
     /** One topic. */
     public record Topic(
@@ -171,6 +179,13 @@ public record ClusterStatus(
                         .limit(MAX_LAG_COUNT)
                         .toList(),
                 brokers,
+                cluster.readers().stream()
+                        .map(reader -> new Reader(
+                                reader.readerId(),
+                                reader.clientAddress().toString(),
+                                reader.rack(),
+                                reader.storeFailure()))
+                        .toList(),
                 topics);
     }
 

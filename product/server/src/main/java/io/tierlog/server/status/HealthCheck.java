@@ -6,6 +6,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.PartitionHealth;
+import io.tierlog.metadata.wire.ReaderRegistration;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.status.ClusterStatus.Broker;
 import io.tierlog.server.status.ClusterStatus.Problem;
@@ -67,6 +68,7 @@ final class HealthCheck {
         }
         cluster.controllers().forEach(controller -> check.checkController(controller));
         brokers.forEach(broker -> check.checkBroker(broker, brokerErrors.get(broker.brokerId())));
+        cluster.readers().forEach(check::checkReader);
         return List.copyOf(check.problems);
     }
 
@@ -158,6 +160,16 @@ final class HealthCheck {
         checkRecoveryPoint(name, usage.tiering());
         checkDamagedSegments(name, usage);
         checkGroupCapacity(name, usage);
+    }
+
+    private void checkReader(ReaderRegistration reader) {
+        if (reader.storeFailure() != null) {
+            problems.add(
+                    new Problem(
+                            "Reader %d cannot read from the store: %s"
+                                    .formatted(reader.readerId(), reader.storeFailure()),
+                            "Its clients wait. Check the store and the reader's credentials, run 'tierlog verify', or stop the reader so that the others take over."));
+        }
     }
 
     private void checkDemotion(String name, @Nullable DemotionCause cause) {

@@ -6,9 +6,10 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.storage.LocalLog;
+import io.tierlog.tiering.context.ReadInputs;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.TieringInputs;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -19,14 +20,14 @@ import java.util.stream.Stream;
  */
 final class AbortedTransactionLookup {
     private final ColdReads coldReads;
-    private final TieringInputs replica;
+    private final ReadInputs replica;
     private final RemoteChain chain;
     private final long startOffset;
     private final boolean remoteOnly;
     private final String clientKey;
 
     AbortedTransactionLookup(
-            ColdReads coldReads, TieringInputs replica, long startOffset, boolean remoteOnly, String clientKey) {
+            ColdReads coldReads, ReadInputs replica, long startOffset, boolean remoteOnly, String clientKey) {
         this.coldReads = coldReads;
         this.replica = replica;
         this.chain = replica.getChain();
@@ -47,7 +48,7 @@ final class AbortedTransactionLookup {
     }
 
     private CompletableFuture<List<AbortedTransaction>> searchBothTiers(OffsetRange range) {
-        LocalLog log = replica.getLog();
+        LocalLog log = Objects.requireNonNull(replica.getLog());
         long localStartOffset = log.getStartOffset();
         if (replica.isClosed()
                 || range.endOffset() > log.getTransactions().getLastStableOffset()

@@ -2,6 +2,8 @@ package io.tierlog.tiering.read;
 
 import static io.tierlog.common.config.ConfigChecks.checkMinimum;
 
+import io.tierlog.common.config.ProcessBudget;
+
 /**
  * The sizes of one broker's cold reads.
  *
@@ -25,5 +27,18 @@ public record ColdReadConfig(
         checkMinimum("chunkCacheBytes", chunkCacheBytes, maxRangeBytes);
         checkMinimum("indexCacheBytes", indexCacheBytes, 1);
         checkMinimum("maxReadAheadBytes", maxReadAheadBytes, 0);
+    }
+
+    /** Returns the production settings of a reader, whose shares of {@code budget} serve no upload. */
+    public static ColdReadConfig createForReader(ProcessBudget budget) {
+        long memoryBytes = budget.direct().tieringBytes();
+        // The remaining sixteenth is for hedged requests.
+        return new ColdReadConfig(
+                /* maxRangeBytes= */ 4 << 20,
+                /* resultMemoryBytes= */ budget.direct().coldResultBytes(),
+                /* downloadMemoryBytes= */ memoryBytes * 3 / 16,
+                /* chunkCacheBytes= */ memoryBytes * 3 / 4,
+                /* indexCacheBytes= */ budget.heap().indexCacheBytes() / 2,
+                /* maxReadAheadBytes= */ 96 << 20);
     }
 }

@@ -11,7 +11,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.TimestampMatch;
-import io.tierlog.tiering.context.TieringInputs;
+import io.tierlog.tiering.context.ReadInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.limit.FairBudget;
@@ -42,12 +42,12 @@ public final class ReplicaReader {
     private final StoreHealth health;
     private final ColdReads coldReads;
     private final PeerReader peers;
-    private final TieringInputs replica;
+    private final ReadInputs replica;
     private final Map<Long, CompletableFuture<?>> pendingReads = new LinkedHashMap<>();
     private long nextReadId;
 
     public ReplicaReader(
-            RetryPolicy retryPolicy, StoreHealth health, ColdReads coldReads, PeerReader peers, TieringInputs replica) {
+            RetryPolicy retryPolicy, StoreHealth health, ColdReads coldReads, PeerReader peers, ReadInputs replica) {
         this.health = health;
         this.peers = peers;
         this.retryPolicy = retryPolicy;
@@ -206,7 +206,7 @@ public final class ReplicaReader {
         LocalLog log = replica.getLog();
         RemoteLog remoteLog = replica.getRemoteLog();
         LocalSegment segment = findLocalSegment(offset, remoteOnly);
-        if (segment != null) {
+        if (log != null && segment != null) {
             return log.openSegment(segment, offset + 1)
                     .thenCompose(reader -> coldReads.readLocalBatches(
                             clientKey, maxBytes, () -> reader.readBatches(offset, limitOffset, maxBytes)));
@@ -217,7 +217,7 @@ public final class ReplicaReader {
                     "offset=%d of partition=%s is below logStartOffset=%d"
                             .formatted(offset, replica.getPartitionId(), remoteLog.logStartOffset())));
         }
-        long readAheadLimitOffset = remoteOnly || offset >= log.getStartOffset()
+        long readAheadLimitOffset = remoteOnly || log == null || offset >= log.getStartOffset()
                 ? limitOffset
                 : Math.min(limitOffset, log.getStartOffset());
         RemoteReadRequest read = new RemoteReadRequest(
@@ -256,9 +256,11 @@ public final class ReplicaReader {
 
     /** A damaged file is still tried while it is the only copy, because most of its batches may be intact. */
     private @Nullable LocalSegment findLocalSegment(long offset, boolean remoteOnly) {
-        LocalSegment segment = remoteOnly || replica.isClosed() || isCompacted(replica.getRemoteLog(), offset)
-                ? null
-                : replica.getLog().findSegment(offset);
+        LocalLog log = replica.getLog();
+        LocalSegment segment =
+                remoteOnly || log == null || replica.isClosed() || isCompacted(replica.getRemoteLog(), offset)
+                        ? null
+                        : log.findSegment(offset);
         return segment == null || (segment.isDamaged() && isInChain(replica.getRemoteLog(), offset)) ? null : segment;
     }
 

@@ -7,12 +7,13 @@ import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.SegmentReader;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.context.ReadInputs;
 import io.tierlog.tiering.context.RemoteChain;
-import io.tierlog.tiering.context.TieringInputs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -32,7 +33,7 @@ final class TimestampLookup {
     }
 
     private final ColdReads coldReads;
-    private final TieringInputs replica;
+    private final ReadInputs replica;
     private final BooleanSupplier isAbandoned;
     private final RemoteChain chain;
     private final OffsetRange remoteRange;
@@ -40,7 +41,7 @@ final class TimestampLookup {
 
     TimestampLookup(
             ColdReads coldReads,
-            TieringInputs replica,
+            ReadInputs replica,
             long limitOffset,
             boolean remoteOnly,
             BooleanSupplier isAbandoned) {
@@ -49,11 +50,11 @@ final class TimestampLookup {
         this.isAbandoned = isAbandoned;
         this.chain = replica.getChain();
         RemoteLog remoteLog = chain.remoteLog();
-        long boundaryOffset =
-                remoteOnly ? limitOffset : Math.min(limitOffset, findLocalStartOffset(replica.getLog(), remoteLog));
+        LocalLog log = remoteOnly ? null : replica.getLog();
+        long boundaryOffset = log == null ? limitOffset : Math.min(limitOffset, findLocalStartOffset(log, remoteLog));
         this.remoteRange = new OffsetRange(remoteLog.logStartOffset(), boundaryOffset);
         long localStartOffset = Math.max(boundaryOffset, remoteLog.logStartOffset());
-        for (LocalSegment segment : replica.getLog().getSegments()) {
+        for (LocalSegment segment : log == null ? List.<LocalSegment>of() : log.getSegments()) {
             OffsetRange offsets = new OffsetRange(
                     Math.max(segment.getStartOffset(), localStartOffset),
                     Math.min(segment.getEndOffset(), limitOffset));
@@ -124,7 +125,8 @@ final class TimestampLookup {
 
     private CompletableFuture<Optional<TimestampMatch>> searchLocalRange(LocalRange range, SegmentSearch search) {
         long startOffset = range.offsets().startOffset();
-        LocalSegment segment = replica.isClosed() ? null : replica.getLog().findSegment(startOffset);
+        LocalLog log = Objects.requireNonNull(replica.getLog());
+        LocalSegment segment = replica.isClosed() ? null : log.findSegment(startOffset);
         if (segment == null || segment.getEndOffset() < range.offsets().endOffset()) {
             return CompletableFuture.failedFuture(
                     new IOException("The local segment at offset=%d of partition=%s was removed"
@@ -132,8 +134,7 @@ final class TimestampLookup {
         }
         return Futures.completeOn(
                 replica.getEventLoop(),
-                replica.getLog()
-                        .openSegment(segment, range.offsets().endOffset())
+                log.openSegment(segment, range.offsets().endOffset())
                         .thenCompose(reader ->
                                 coldReads.searchLocalSegment(() -> Optional.ofNullable(search.searchSegment(reader)))));
     }

@@ -80,6 +80,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private int brokerCount = 3;
     private int controllerCount = 3;
+    private int readerCount;
     private List<URI> storeBackends = List.of();
     private boolean sharedByClass;
     private boolean failed;
@@ -97,6 +98,11 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     public TestCluster setBrokerCount(int count) {
         brokerCount = count;
+        return this;
+    }
+
+    public TestCluster setReaderCount(int count) {
+        readerCount = count;
         return this;
     }
 
@@ -135,7 +141,9 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
                 ? null
                 : addResource(FaultProxy.start(0, storeBackends)).getEndpoint();
         directory.configureCluster(
-                new ClusterLayout(brokerCount, controllerCount, getBasePort(), endpoint, BUCKET, List.of()), settings);
+                new ClusterLayout(
+                        brokerCount, controllerCount, getBasePort(), endpoint, BUCKET, List.of(), readerCount),
+                settings);
         startNodes();
         return getClients();
     }
@@ -145,6 +153,11 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
             clients = addResource(new TestClients(getBootstrapServers(), directory.createClientProperties()));
         }
         return clients;
+    }
+
+    /** Returns new clients that know only the readers. They are closed after the test. */
+    public TestClients createReaderClients() throws IOException {
+        return addResource(new TestClients(getLayout().getReaderServers(), directory.createClientProperties()));
     }
 
     public ClusterDirectory getDirectory() {

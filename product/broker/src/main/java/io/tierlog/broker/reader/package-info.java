@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.broker.reader;
+
+import org.jspecify.annotations.NullMarked;

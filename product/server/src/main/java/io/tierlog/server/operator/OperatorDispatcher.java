@@ -1,0 +1,63 @@
+package io.tierlog.server.operator;
+
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.access.Permissions;
+import io.tierlog.server.api.FutureExchange;
+import io.tierlog.server.network.ClientConnection;
+import io.tierlog.server.network.Exchange;
+import io.tierlog.server.network.ResponseWriter;
+import io.tierlog.server.security.AccessRules;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+
+/** Decodes and authorizes the operator requests of one shard, and encodes their results. */
+public final class OperatorDispatcher {
+    /** Answers an authorized request, on the shard. */
+    public interface Handler {
+        CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request);
+    }
+
+    private final EventLoop loop;
+    private final Handler handler;
+    private final Worker worker;
+    private final boolean requiresAuthentication;
+
+    public OperatorDispatcher(EventLoop loop, Handler handler, Worker worker, boolean requiresAuthentication) {
+        this.loop = loop;
+        this.handler = handler;
+        this.worker = worker;
+        this.requiresAuthentication = requiresAuthentication;
+    }
+
+    /** Parses the header of an operator request; {@code request} is a heap copy of the frame. */
+    public Exchange parseRequest(ClientConnection connection, Permissions permissions, ByteBuffer request) {
+        RequestHeaderData header =
+                new RequestHeaderData(new ByteBufferAccessor(request), OperatorProtocol.REQUEST_HEADER_VERSION);
+        byte[] body = new byte[request.remaining()];
+        request.get(body);
+        return new FutureExchange(
+                connection,
+                loop,
+                header.correlationId(),
+                false,
+                // The description of a large cluster takes too long to encode on a shard.
+                () -> handleRequest(permissions, OperatorProtocol.decodeRequest(header.requestApiVersion(), body))
+                        .thenCompose(result -> worker.submit(() -> createBody(OperatorProtocol.encodeResult(result)))),
+                failure -> createBody(OperatorProtocol.encodeFailure(failure)));
+    }
+
+    private static Consumer<ResponseWriter> createBody(byte[] encoded) {
+        return writer -> writer.writeByteArray(encoded);
+    }
+
+    private CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request) {
+        if (requiresAuthentication) {
+            AccessRules.authorizeOperatorRequest(permissions, request.getClass());
+        }
+        return handler.handleRequest(permissions, request);
+    }
+}

@@ -1,0 +1,274 @@
+package io.tierlog.systemtests.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.server.status.ClusterStatus;
+import io.tierlog.systemtests.harness.CommittedReader;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import io.tierlog.systemtests.operations.Monitoring;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What the Java client and the commands see of readers. */
+class ReaderTest {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster().setReaderCount(2);
+
+    private static TestClients clients;
+    private static TestClients readers;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        clients = CLUSTER.start();
+        readers = CLUSTER.createReaderClients();
+    }
+
+    @Test
+    void servesOnlyUploadedRecordsAndLetsLaterPositionsWait() throws Exception {
+        TopicPartition partition = createTopic("lagging", "first", "second");
+        clients.produceValues(partition, List.of("third", "fourth"));
+        assertThat(readers.readValues(partition)).containsExactly("first", "second");
+        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+
+        try (var consumer = readers.createConsumer(Map.of("fetch.max.wait.ms", 100))) {
+            consumer.assign(List.of(partition));
+            // A group brings such a position from the brokers, with an epoch that no segment has.
+            consumer.seek(partition, new OffsetAndMetadata(3, Optional.of(7), ""));
+            assertThat(consumer.poll(Duration.ofSeconds(1))).isEmpty();
+            clients.flushTopic(partition.topic());
+            assertThat(pollValues(consumer, 1)).containsExactly("fourth");
+        }
+    }
+
+    @Test
+    void hidesDeletedRecordsAndTopicsFromAnOpenConsumer() throws Exception {
+        TopicPartition partition = createTopic("deleted", "first", "second");
+        try (var consumer = readers.createConsumer(Map.of("fetch.max.wait.ms", 100))) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            assertThat(pollValues(consumer, 2)).containsExactly("first", "second");
+
+            clients.produceValues(partition, List.of("third"));
+            clients.getAdmin()
+                    .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(3)))
+                    .all()
+                    .get();
+            assertThat(readers.getOffset(partition, OffsetSpec.earliest())).isEqualTo(3);
+            assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(3);
+            consumer.seek(partition, 0);
+            assertThatThrownBy(() -> pollValues(consumer, 1)).isInstanceOf(OffsetOutOfRangeException.class);
+
+            clients.produceValues(partition, List.of("fourth"));
+            clients.flushTopic(partition.topic());
+            consumer.seek(partition, 3);
+            assertThat(pollValues(consumer, 1)).containsExactly("fourth");
+            clients.getAdmin().deleteTopics(List.of(partition.topic())).all().get();
+            assertThat(readers.getAdmin().listTopics().names().get()).doesNotContain(partition.topic());
+            consumer.seek(partition, 3);
+            assertThat(consumer.poll(Duration.ofSeconds(1))).isEmpty();
+
+            CLUSTER.runCommand("topic", "undelete", "--topic", partition.topic())
+                    .requireSuccess();
+            assertThat(pollValues(consumer, 1)).containsExactly("fourth");
+        }
+    }
+
+    @Test
+    void endsCommittedReadsAtTheOpenTransaction() throws Exception {
+        TopicPartition partition = createTopic("transactions", "plain");
+        try (var producer = clients.createProducer(Map.of("transactional.id", "billing"));
+                CommittedReader reader = new CommittedReader(readers, partition.topic())) {
+            producer.initTransactions();
+            for (String value : List.of("aborted", "committed", "open")) {
+                producer.beginTransaction();
+                producer.send(new ProducerRecord<>(partition.topic(), value)).get();
+                clients.flushTopic(partition.topic());
+                if (value.equals("aborted")) {
+                    producer.abortTransaction();
+                } else if (value.equals("committed")) {
+                    producer.commitTransaction();
+                }
+            }
+            assertThat(reader.readToEnd()).containsExactly("plain", "committed");
+            assertThat(readers.readValues(partition)).containsExactly("plain", "aborted", "committed", "open");
+        }
+    }
+
+    @Test
+    void refusesChangesWithTheReason() throws Exception {
+        TopicPartition partition = createTopic("unchanged", "first");
+        assertThatThrownBy(() -> readers.produceValues(partition, List.of("second")))
+                .hasCauseInstanceOf(PolicyViolationException.class)
+                .hasMessageContaining("role=reader");
+        assertThatThrownBy(() -> readers.getAdmin()
+                        .deleteTopics(List.of(partition.topic()))
+                        .all()
+                        .get())
+                .hasCauseInstanceOf(PolicyViolationException.class);
+        assertThat(clients.readValues(partition)).containsExactly("first");
+    }
+
+    @Test
+    void extractsOneKeyOfOneDay() throws Exception {
+        clients.createTopic(new NewTopic("trucks", 3, (short) 3).configs(Map.of("retention.ms", "-1")));
+        try (var producer = clients.createProducer(Map.of())) {
+            for (int hour = 0; hour < 72; hour += 12) {
+                for (int truck = 0; truck < 10; truck++) {
+                    producer.send(new ProducerRecord<>(
+                            "trucks",
+                            null,
+                            Instant.parse("2026-03-01T00:00:00Z").toEpochMilli() + hour * 3_600_000L,
+                            "truck-" + truck,
+                            truck + " at " + hour));
+                }
+            }
+        }
+        clients.flushTopic("trucks");
+        assertThat(Programs.runTierlog(
+                                "consume",
+                                "--bootstrap-server",
+                                CLUSTER.getLayout().getReaderServers(),
+                                "--topic=trucks",
+                                "--key=truck-7",
+                                "--from=2026-03-02T00:00:00Z",
+                                "--to=2026-03-03T00:00:00Z")
+                        .requireSuccess()
+                        .stdout()
+                        .lines())
+                .containsExactly("7 at 24", "7 at 36");
+        createTopic("offsets", "first", "second", "third");
+        assertThat(CLUSTER.runCommand("consume", "--topic=offsets", "--from=1", "--to=2")
+                        .requireSuccess()
+                        .stdout()
+                        .lines())
+                .containsExactly("second");
+    }
+
+    @Test
+    void movesPartitionsFromAFrozenReaderAndBack() throws Exception {
+        clients.createTopic(new NewTopic("wide", 40, (short) 3));
+        List<Integer> leaderPorts = listLeaderPorts("wide");
+        NodeName frozen = NodeName.nameReader(2);
+        int survivorPort =
+                CLUSTER.getLayout().getAddress(NodeName.nameReader(1)).port();
+        assertThat(leaderPorts)
+                .containsOnly(
+                        survivorPort, CLUSTER.getLayout().getAddress(frozen).port());
+
+        CLUSTER.pauseNodes(frozen);
+        try {
+            Conditions.waitUntil(
+                    "one reader has every partition",
+                    () -> Set.copyOf(listLeaderPorts("wide")).equals(Set.of(survivorPort)));
+            assertThat(clients.fetchStatus().readers())
+                    .extracting(ClusterStatus.Reader::readerId)
+                    .containsExactly(1);
+        } finally {
+            CLUSTER.resumeNodes(frozen);
+        }
+        CLUSTER.startNodes();
+        assertThat(listLeaderPorts("wide")).isEqualTo(leaderPorts);
+        assertThat(CLUSTER.runCommand("status").stdout()).containsPattern("READER.*\\n1 .*active\\n2 .*active");
+        assertThat(Monitoring.getPath(CLUSTER, frozen, "/metrics").body())
+                .contains("reader_partitions ", "reader_lease_seconds ", "ready 1");
+    }
+
+    @Test
+    void keepsAGroupWhenItsCoordinatorIsKilled() throws Exception {
+        TopicPartition partition = createTopic("grouped", "first");
+        try (var consumer = readers.createConsumer(
+                Map.of("group.id", "audit", "auto.offset.reset", "earliest", "enable.auto.commit", false))) {
+            consumer.subscribe(List.of(partition.topic()));
+            assertThat(pollValues(consumer, 1)).containsExactly("first");
+            CLUSTER.killNodes(NodeName.nameBroker(clients.getAdmin()
+                    .describeConsumerGroups(List.of("audit"))
+                    .all()
+                    .get()
+                    .get("audit")
+                    .coordinator()
+                    .id()));
+            consumer.commitSync();
+        } finally {
+            CLUSTER.startNodes();
+        }
+        assertThat(clients.getAdmin()
+                        .listConsumerGroupOffsets("audit")
+                        .partitionsToOffsetAndMetadata()
+                        .get()
+                        .get(partition)
+                        .offset())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void continuesAcrossControllerFailovers() throws Exception {
+        TopicPartition partition = createTopic("failover", "first");
+        for (NodeName controller : CLUSTER.listNodes(NodeName.Kind.CONTROLLER)) {
+            if (Monitoring.getPath(CLUSTER, controller, "/metrics").body().contains("controller_active 1")) {
+                CLUSTER.killNodes(controller);
+                clients.produceValues(partition, List.of("second"));
+                clients.flushTopic(partition.topic());
+                break;
+            }
+        }
+        assertThat(readers.readValues(partition)).containsExactly("first", "second");
+        CLUSTER.startNodes();
+    }
+
+    private static TopicPartition createTopic(String topic, String... uploadedValues) throws Exception {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        clients.createTopic(new NewTopic(topic, 1, (short) 3));
+        clients.produceValues(partition, List.of(uploadedValues));
+        clients.flushTopic(topic);
+        return partition;
+    }
+
+    /** Asks the first reader. */
+    private static List<Integer> listLeaderPorts(String topic) throws IOException {
+        MetadataResponse response = (MetadataResponse) readers.getOperatorClient()
+                .sendKafkaRequest(
+                        CLUSTER.getLayout().getAddress(NodeName.nameReader(1)),
+                        new MetadataRequest.Builder(List.of(topic), false).build());
+        return response.buildCluster().partitionsForTopic(topic).stream()
+                .sorted(Comparator.comparingInt(partition -> partition.partition()))
+                .map(partition -> partition.leader().port())
+                .toList();
+    }
+
+    private static List<String> pollValues(KafkaConsumer<String, String> consumer, int valueCount) {
+        List<String> values = new ArrayList<>();
+        long deadlineNanos = System.nanoTime() + Conditions.TIMEOUT.toNanos();
+        while (values.size() < valueCount && System.nanoTime() - deadlineNanos < 0) {
+            consumer.poll(POLL_TIMEOUT).forEach(record -> values.add(record.value()));
+        }
+        return values;
+    }
+}
