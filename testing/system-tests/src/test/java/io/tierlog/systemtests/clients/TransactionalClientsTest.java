@@ -8,7 +8,6 @@ import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,7 +47,7 @@ class TransactionalClientsTest {
                         new ProcessBuilder(
                                 Programs.findProgram("python"),
                                 "src/test/resources/clients/confluent_transactions.py")),
-                startJob(FLINK_TOPIC, createFlinkProcess(), directory.toString()));
+                startJob(FLINK_TOPIC, JavaJobs.createProcess("FlinkJob", "flink", directory), directory.toString()));
         waitForProgress(jobs);
         for (NodeName broker : cluster.listNodes(NodeName.Kind.BROKER)) {
             cluster.killNodes(broker);
@@ -160,30 +159,6 @@ class TransactionalClientsTest {
         Process process = builder.redirectError(errorLog.toFile()).start();
         cluster.<AutoCloseable>addResource(() -> process.destroyForcibly().waitFor());
         return new Job(topic, process, errorLog, cluster.addResource(new CommittedReader(clients, topic)));
-    }
-
-    private ProcessBuilder createFlinkProcess() throws Exception {
-        Path binDirectory = Path.of(System.getProperty("java.home"), "bin");
-        String classPath = Programs.TOOLS_DIRECTORY.resolve("maven/flink/*") + File.pathSeparator + directory;
-        Programs.runProgram(
-                        "",
-                        binDirectory.resolve("javac").toString(),
-                        "-proc:none",
-                        "-cp",
-                        classPath,
-                        "-d",
-                        directory.toString(),
-                        "src/test/resources/clients/FlinkJob.java")
-                .requireSuccess();
-        return new ProcessBuilder(
-                binDirectory.resolve("java").toString(),
-                "-Xmx768m",
-                "-XX:TieredStopAtLevel=1",
-                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
-                "-Djava.io.tmpdir=" + directory,
-                "-cp",
-                classPath,
-                "FlinkJob");
     }
 
     private String runTransactionsTool(String... arguments) throws Exception {
