@@ -393,7 +393,12 @@ public final class LoadConfig {
 
     /** Returns a consumer without a group, for which an out-of-range offset is an error. */
     public KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
+        return createConsumer(Map.of());
+    }
+
+    public KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer(Map<String, String> overrides) {
         Map<String, Object> properties = getClientProperties();
+        properties.putAll(overrides);
         properties.put("auto.offset.reset", "none");
         properties.put("allow.auto.create.topics", "false");
         return new KafkaConsumer<>(properties, new ByteBufferDeserializer(), new ByteBufferDeserializer());

@@ -2,6 +2,7 @@ package io.tierlog.benchmark.replay;
 
 import io.tierlog.benchmark.load.LoadConfig;
 import io.tierlog.benchmark.load.Workload;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -29,6 +30,12 @@ public final class ReplayConfig {
     private @Nullable String topic;
 
     @Option(
+            names = "--replay-bootstrap-server",
+            paramLabel = "HOST:PORT,...",
+            description = "Readers, through which the jobs read. Default: the brokers.")
+    private @Nullable String readerServers;
+
+    @Option(
             names = "--replay-look-ups",
             description = "Each job looks up a random timestamp before each batch of records.")
     boolean lookups;
@@ -49,6 +56,11 @@ public final class ReplayConfig {
 
     public String getTopic(LoadConfig live) {
         return Objects.requireNonNullElse(topic, live.getTopic() + "-history");
+    }
+
+    /** Returns the properties in which a job differs from a live consumer. */
+    Map<String, String> getJobProperties() {
+        return readerServers == null ? Map.of() : Map.of("bootstrap.servers", readerServers);
     }
 
     int getPartitionCount(LoadConfig live) {

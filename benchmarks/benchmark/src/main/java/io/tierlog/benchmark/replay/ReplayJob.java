@@ -29,6 +29,7 @@ final class ReplayJob implements Runnable {
     private final long endOffset;
     private final double bytesPerSecond;
     private final boolean lookups;
+    private final Map<String, String> consumerProperties;
     private final Violations violations;
     private final AtomicLong lookupCount = new AtomicLong();
     private final AtomicLong byteCount = new AtomicLong();
@@ -43,15 +44,15 @@ final class ReplayJob implements Runnable {
             TopicPartition partition,
             long firstOffset,
             long endOffset,
-            double bytesPerSecond,
-            boolean lookups,
+            ReplayConfig config,
             Violations violations) {
         this.live = live;
         this.partition = partition;
         this.nextOffset = firstOffset;
         this.endOffset = endOffset;
-        this.bytesPerSecond = bytesPerSecond;
-        this.lookups = lookups;
+        this.bytesPerSecond = config.getJobBytesPerSecond(live);
+        this.lookups = config.lookups;
+        this.consumerProperties = config.getJobProperties();
         this.violations = violations;
     }
 
@@ -69,7 +70,7 @@ final class ReplayJob implements Runnable {
 
     @Override
     public void run() {
-        try (KafkaConsumer<ByteBuffer, ByteBuffer> consumer = live.createConsumer()) {
+        try (KafkaConsumer<ByteBuffer, ByteBuffer> consumer = live.createConsumer(consumerProperties)) {
             consumer.assign(List.of(partition));
             consumer.seek(partition, nextOffset);
             long minTimestamp =

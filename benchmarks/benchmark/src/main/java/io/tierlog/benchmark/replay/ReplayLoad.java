@@ -1,6 +1,7 @@
 package io.tierlog.benchmark.replay;
 
 import io.tierlog.benchmark.load.LoadConfig;
+import io.tierlog.benchmark.load.LoadGenerator;
 import io.tierlog.benchmark.verify.Violations;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,14 +42,7 @@ public final class ReplayLoad implements AutoCloseable {
     private void startJobs(LoadConfig live, ReplayConfig config, TopicPartition partition, long endOffset) {
         int jobCount = Math.ceilDiv(config.getJobCount(live) - partition.partition(), config.getPartitionCount(live));
         for (int index = 0; index < jobCount; index++) {
-            ReplayJob job = new ReplayJob(
-                    live,
-                    partition,
-                    endOffset * index / jobCount,
-                    endOffset,
-                    config.getJobBytesPerSecond(live),
-                    config.lookups,
-                    violations);
+            ReplayJob job = new ReplayJob(live, partition, endOffset * index / jobCount, endOffset, config, violations);
             threads.add(violations.startThread("replay-job-" + jobs.size(), job));
             jobs.add(job);
         }
