@@ -279,6 +279,14 @@ public final class Broker {
             return;
         }
         registered = true;
+        new QuarantineReclaimer(
+                        storage.getQuarantine(),
+                        metadataClient.getEventLoop(),
+                        diskReader,
+                        metadataClient::isConnected,
+                        this::getImage,
+                        () -> tiering.getStatus().capacityBytes() - storage.getLogBytes())
+                .checkQuarantine();
         AtomicInteger remainingLoopCount = new AtomicInteger(logServices.size());
         logServices.forEach(service -> service.getEventLoop().execute(() -> {
             service.applyImage(image, changes, brokerEpoch);

@@ -14,6 +14,8 @@ public interface LocalStorage {
     /** Durably resets {@link #isDamaged}, which otherwise persists across restarts. Blocking. */
     void clearDamage() throws IOException;
 
+    Quarantine getQuarantine();
+
     /** Returns the logs of the partitions for which {@link PartitionId#getShardIndex} is {@code shardIndex}. */
     LogStore getLogStore(int shardIndex);
 

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 public final class SeedBatch {
     private SeedBatch() {}
 
-    /** Runs the seeds {@code [firstSeed, firstSeed + seedCount)} until {@code maxFailureCount} have failed, and returns the failures. */
+    /** Runs the seeds {@code [firstSeed, firstSeed + seedCount)} until {@code maxFailureCount} have failed, and prints and returns the failures. */
     public static SortedMap<Long, AssertionError> runSeeds(
             long firstSeed, long seedCount, int maxFailureCount, FaultSelection selection) {
         SortedMap<Long, AssertionError> failures = new ConcurrentSkipListMap<>();
@@ -24,6 +24,7 @@ public final class SeedBatch {
                             new SeedRun(seed, selection).executeRun();
                         } catch (AssertionError e) {
                             failures.put(seed, e);
+                            System.out.println(e.getMessage());
                         }
                     }
                 });

@@ -60,7 +60,6 @@ public final class SimulatorCommand implements Callable<Integer> {
         }
         SortedMap<Long, AssertionError> failures =
                 SeedBatch.runSeeds(firstSeed, seedCount, maxFailureCount, getSelection());
-        failures.values().forEach(failure -> System.out.println(failure.getMessage()));
         System.out.println(
                 failures.isEmpty()
                         ? "All %d seeds from %d on passed.".formatted(seedCount, firstSeed)

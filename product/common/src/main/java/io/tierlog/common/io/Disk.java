@@ -85,6 +85,18 @@ public interface Disk {
         }
     }
 
+    /** Returns the size of the files that are {@code depth} levels below {@code path}. */
+    default long measureFileBytes(Path path, int depth) throws IOException {
+        if (depth == 0) {
+            return getFileSize(path);
+        }
+        long sizeBytes = 0;
+        for (String name : listDirectory(path)) {
+            sizeBytes += measureFileBytes(path.resolve(name), depth - 1);
+        }
+        return sizeBytes;
+    }
+
     /** Returns the contents of a small file. */
     default byte[] readFile(Path path) throws IOException {
         try (DiskFile file = openFile(path, Mode.READ)) {

@@ -1,5 +1,6 @@
 package io.tierlog.storage.directory;
 
+import io.tierlog.storage.Quarantine;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.NodeEnvironment;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * wal/WAL_ID-SHARD/          checkpoint, NUMBER.wal
  * logs/TOPIC_ID-PARTITION/   START_OFFSET-FILE_ID.log
  * logs/spare/                ID.spare: files of deleted segments, for reuse
- * quarantine/WAL_ID/         files that recovery could not use; the operator deletes them
+ * quarantine/WAL_ID/         files that recovery could not use
  * </pre>
  */
 public final class DataDirectory {
@@ -43,6 +44,7 @@ public final class DataDirectory {
     private final Path metadataPath;
     private final Path walRoot;
     private final Path logsDirectory;
+    private final Quarantine quarantine;
 
     public DataDirectory(NodeEnvironment environment, StorageConfig config) {
         this.environment = environment;
@@ -51,6 +53,7 @@ public final class DataDirectory {
         this.metadataPath = config.directory().resolve("storage.metadata");
         this.walRoot = config.directory().resolve("wal");
         this.logsDirectory = config.directory().resolve("logs");
+        this.quarantine = new Quarantine(disk, config.directory());
     }
 
     /** Reads the metadata. Without readable metadata, the directory gets a new id and no logs. */
@@ -73,6 +76,10 @@ public final class DataDirectory {
         }
         disk.createDirectoriesDurably(logsDirectory);
         return metadata;
+    }
+
+    public Quarantine getQuarantine() {
+        return quarantine;
     }
 
     public Path getSpareDirectory() {
@@ -158,7 +165,7 @@ public final class DataDirectory {
                 disk.delete(directory.resolve(name));
             }
         } else if (!removedNames.isEmpty()) {
-            quarantineFiles(metadata, directory, removedNames);
+            quarantine.addFiles(metadata.walId(), directory, removedNames);
         }
         if (removedNames.size() == names.size() && retainedNames.isEmpty()) {
             disk.delete(directory);
@@ -167,19 +174,5 @@ public final class DataDirectory {
 
     private static boolean isOwnFileName(String name) {
         return name.matches("\\d{20}-\\d+\\.log|\\d+\\.wal|checkpoint|.*\\.tmp");
-    }
-
-    private void quarantineFiles(DirectoryMetadata metadata, Path directory, List<String> names) throws IOException {
-        Path target = config.directory()
-                .resolve("quarantine")
-                .resolve(HexFormat.of().toHexDigits(metadata.walId()))
-                .resolve(config.directory().relativize(directory));
-        disk.createDirectoriesDurably(target);
-        for (String name : names) {
-            disk.rename(directory.resolve(name), target.resolve(name));
-        }
-        disk.syncDirectory(target);
-        disk.syncDirectory(directory);
-        LOG.warn("Moved {} files that recovery could not use from {} to {}", names.size(), directory, target);
     }
 }

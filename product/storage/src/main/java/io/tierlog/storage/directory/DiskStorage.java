@@ -1,5 +1,6 @@
 package io.tierlog.storage.directory;
 
+import io.tierlog.storage.Quarantine;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.Disk;
@@ -115,6 +116,11 @@ public final class DiskStorage implements LocalStorage {
             directory.writeMetadata(cleared);
             metadata = cleared;
         }
+    }
+
+    @Override
+    public Quarantine getQuarantine() {
+        return directory.getQuarantine();
     }
 
     @Override

@@ -62,9 +62,10 @@ public final class DiskMonitor implements DiskBudget {
     private final AtomicLong backlogBytes = new AtomicLong();
     private final AtomicInteger backloggedReplicaCount = new AtomicInteger();
     private final List<Runnable> pressureListeners = new CopyOnWriteArrayList<>();
-    /** The size of {@code quarantine/} and {@code retained/}, which only the operator empties. */
-    private volatile long preservedBytes;
+    /** The size of {@code retained/}, which only the operator empties. */
+    private volatile long retainedBytes;
 
+    private volatile long quarantineBytes;
     private volatile long capacityBytes;
     private volatile float backlogPressure;
     private volatile float pressure;
@@ -193,11 +194,11 @@ public final class DiskMonitor implements DiskBudget {
         return bytesPerSecond < 1 ? -1 : (long) (remainingBytes / bytesPerSecond * 1000);
     }
 
-    /** The WAL, checkpoints, spare and preserved files count against the configured capacity, but never take more than three quarters of it. */
+    /** The WAL, checkpoints, spare and retained files take at most three quarters of the configured capacity. */
     private long computeConfiguredCapacityBytes() {
         long configuredBytes = localCapacityBytes.orElse(Long.MAX_VALUE);
-        return Math.max(
-                1, Math.max(configuredBytes / 4, configuredBytes - storage.getMaxOverheadBytes() - preservedBytes));
+        long otherBytes = storage.getMaxOverheadBytes() + retainedBytes;
+        return Math.max(1, Math.max(configuredBytes / 4, configuredBytes - otherBytes) - quarantineBytes);
     }
 
     private boolean fitsCapacity(int sizeBytes) {
@@ -214,8 +215,8 @@ public final class DiskMonitor implements DiskBudget {
     private long measureCapacityBytes() throws IOException {
         Disk disk = environment.disk();
         if (localCapacityBytes.isPresent()) {
-            preservedBytes = measureFileBytes(dataDirectory.resolve("quarantine"), 4)
-                    + measureFileBytes(dataDirectory.resolve("retained"), 2);
+            quarantineBytes = storage.getQuarantine().measureBytes();
+            retainedBytes = disk.measureFileBytes(dataDirectory.resolve("retained"), 2);
         }
         long reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes(dataDirectory) / 20);
         long availableBytes = storage.getLogBytes()
@@ -226,18 +227,6 @@ public final class DiskMonitor implements DiskBudget {
         // once.
         volumeFull = availableBytes < reserveBytes / (volumeFull ? 2 : 4);
         return Math.clamp(availableBytes, 1, computeConfiguredCapacityBytes());
-    }
-
-    /** Returns the size of the files that are {@code depth} levels below {@code path}. */
-    private long measureFileBytes(Path path, int depth) throws IOException {
-        if (depth == 0) {
-            return environment.disk().getFileSize(path);
-        }
-        long sizeBytes = 0;
-        for (String name : environment.disk().listDirectory(path)) {
-            sizeBytes += measureFileBytes(path.resolve(name), depth - 1);
-        }
-        return sizeBytes;
     }
 
     private void finishPoll(long measuredCapacityBytes) {
