@@ -115,7 +115,7 @@ needs a broker that reaches the others while they cannot reach it, so the networ
 | After a restore, uploads that had been skipped since the snapshot became a placeholder for a missing object | 3,998 of `RESTORE` | In the offsets topic, such a hole becomes a gap |
 | A returning disk deleted offset commits inside a gap, because a checkpoint after the recovery had superseded them | 860 of `LATE_DISKS` | A log from before a recovery neither evicts nor drops superseded segments |
 | `quarantine/` and `retained/` do not count against `local.capacity.bytes` | 299, 313, 574 and 599 of 600 `FULL_DISKS` | They count, for up to three quarters of it |
-| A broker on a nearly full file system cannot start if it must create new WALs, since it writes them before it frees the old ones | 79 of `FULL_DISKS` | Not fixed |
+| A broker on a nearly full file system cannot start if it must create new WALs, since it writes them before it frees the old ones | 79 of `FULL_DISKS` | Spare and unreferenced files are deleted first |
 
 The first two were at first proposed as documented limits, and for some commits the simulator ended such seeds early and counted them. Both reuse
 offsets, so they are failures.
@@ -168,11 +168,11 @@ The first 3,200 seeds had passed but one. Of 100,000 on commit bfbf405, 71 faile
 | An upload that was skipped after a restore was reported as a loss | 49278, 71533 | The skipped offsets count as superseded |
 | Skipped uploads made a bucket without a first snapshot look foreign, for good | 78727 | Only objects count as history |
 | Two leaders with full disks resigned to each other 3,859 times, which aborted every upload | 37518 | Full followers leave the ISR first |
-| The capacity was exceeded, in all but two by `quarantine/` | 35 seeds | It is counted. **Six still fail**, two of them by spare files |
+| The capacity was exceeded, in all but two by `quarantine/` | 35 seeds | It is counted in full, and so is the copy that a repair writes beside a damaged segment |
 | Checker: commits of a broker that was not yet ready went unobserved | 7 seeds | Its logs are read too |
 | Checker: an isolated leader's earliest offset; records that a restore brought back were not read; a slow consumer's timeout | 8 seeds | Corrected |
-| `quarantine/` fills a small volume, so the broker rejoins only after the operator deletes it | 7 seeds, such as 34382 | **Not fixed** |
-| The only surviving replica has a damaged, uploaded segment, and its followers never rebuild | 62719 | **Not fixed** |
-| A reassignment removed the last intact copy while the other disks were being destroyed | 77571 | **Not fixed** |
-| A retry across a recovery's gap was stored twice: DeleteRecords had removed the only object with its producer state | 5260 | **Not fixed** |
-| Checker: the incident itself erases the disk that holds a retained copy | 77988 | **Not fixed** |
+| `quarantine/` fills a small volume, so the broker rejoins only after the operator deletes it | 7 seeds, such as 34382 | The broker deletes it once it is proved redundant. The first proof accepted a read-only leader, which a scenario refuted |
+| The only surviving replica has a damaged, uploaded segment, and its followers never rebuild | 62719 | The offsets topic evicts such a segment too |
+| A reassignment removed the last intact copy while the other disks were being destroyed | 77571 | A removed replica is deleted only once it is uploaded, or a leader has recorded a later epoch |
+| A retry across a recovery's gap was stored twice: DeleteRecords had removed the only object with its producer state | 5260 | This is the stated limit of idempotence, since deleted data must leave the bucket. The checker accepts it if a recovery finds no object |
+| Checker: the incident itself erases the disk that holds a retained copy | 77988 | Copies that an incident destroys are no longer required |

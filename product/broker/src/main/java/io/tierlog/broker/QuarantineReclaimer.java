@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the quarantine if the broker needs its space and it cannot hold the last copy of an acknowledged record. A leader
- * holds every committed record, so that is proved when each partition has a leader and none has lost records.
+ * Deletes the quarantine if the broker needs its space and it cannot hold the last copy of an acknowledged record. A writable
+ * leader holds every committed record, so that is proved when each partition has one and none has lost records.
  */
 final class QuarantineReclaimer {
     private static final Logger LOG = LoggerFactory.getLogger(QuarantineReclaimer.class);
@@ -72,11 +72,12 @@ final class QuarantineReclaimer {
     }
 
     /** After a restore, the image may lack partitions until the operator enables deletion. */
-    static boolean hasEveryRecord(MetadataImage image) {
+    private static boolean hasEveryRecord(MetadataImage image) {
         return image.deletionQueue().enabled()
                 && image.topics().values().stream()
                         .flatMap(topic -> topic.partitions().stream())
-                        .allMatch(partition -> image.isBrokerActive(partition.state().leaderId())
+                        .allMatch(partition -> partition.state().hasWritableLeader()
+ && image.isBrokerActive(partition.state().leaderId())
                                 && partition.remoteLog().listLostRanges().isEmpty());
     }
 }

@@ -200,7 +200,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         }
         if (repairer == null) {
             repairer =
-                    new SegmentRepairer(environment, loop, cluster, log, () -> partition, listener::onSegmentsChanged);
+                    new SegmentRepairer(environment, loop, cluster, log, diskBudget, () -> partition, listener::onSegmentsChanged);
         }
         repairer.startRepair();
         listener.onSegmentsChanged();

@@ -15,6 +15,12 @@ public interface DiskBudget {
     /** Returns whether {@code sizeBytes} of batches fit. If not, the pressure is {@link #FULL_PRESSURE} until space is freed. */
     boolean checkSpace(int sizeBytes);
 
+    /** Reserves space for a temporary file if it fits, or in any case if {@code isRequired}, and returns whether it did. */
+    boolean reserveSpace(long sizeBytes, boolean isRequired);
+
+    /** Ends a reservation of {@link #reserveSpace}. */
+    void releaseSpace(long sizeBytes);
+
     /** Returns the most that one shard's leaders may hold above high watermarks that cannot advance. */
     long getUncommittedLimitBytes();
 }

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The logs of one shard that the metadata does not assign to this broker. Such a log is kept and reported while its
- * partition has no writable leader, and is otherwise deleted once its irreplaceable segments are retained. Owned by the
- * shard's event loop.
+ * partition has no writable leader, and is otherwise deleted once its records have another copy and its irreplaceable
+ * segments are retained. Owned by the shard's event loop.
  */
 public final class UnassignedLogs {
     private static final Logger LOG = LoggerFactory.getLogger(UnassignedLogs.class);
@@ -107,7 +107,7 @@ public final class UnassignedLogs {
                 }
                 return false;
             }
-            if (!retainSegments(entry, comparison)) {
+            if (!hasOtherCopy(comparison) || !retainSegments(entry, comparison)) {
                 return false;
             }
         } else if (entry.awaitsAdoption) {
@@ -115,6 +115,16 @@ public final class UnassignedLogs {
         }
         log.delete();
         return true;
+    }
+
+    /**
+     * The controller may complete a reassignment before it notices that the remaining replicas are lost. The removal starts a
+     * leader epoch, so a leader that has recorded the current one has run since.
+     */
+    private static boolean hasOtherCopy(LogComparison comparison) {
+        Partition partition = comparison.partition();
+        return comparison.log().getEndOffset() <= partition.remoteLog().endOffset()
+                || comparison.committedLog().getLastEpoch() == partition.state().leaderEpoch();
     }
 
     /** Starts or repeats the copy, and returns whether it is complete. */

@@ -1,5 +1,6 @@
 package io.tierlog.replication.repair;
 
+import io.tierlog.storage.DiskBudget;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
@@ -36,6 +37,7 @@ public final class SegmentRepairer {
     private final EventLoop loop;
     private final ClusterView cluster;
     private final LocalLog log;
+    private final DiskBudget diskBudget;
     private final Supplier<Partition> partition;
     private final Runnable repairListener;
     private boolean running;
@@ -48,12 +50,14 @@ public final class SegmentRepairer {
             EventLoop loop,
             ClusterView cluster,
             LocalLog log,
+            DiskBudget diskBudget,
             Supplier<Partition> partition,
             Runnable repairListener) {
         this.environment = environment;
         this.loop = loop;
         this.cluster = cluster;
         this.log = log;
+        this.diskBudget = diskBudget;
         this.partition = partition;
         this.repairListener = repairListener;
     }
@@ -82,11 +86,17 @@ public final class SegmentRepairer {
         Optional<LocalSegment> damaged = stopped ? Optional.empty() : findUnuploadedDamage(log, partition.get());
         if (damaged.isEmpty()) {
             running = false;
-        } else if (damaged.get().isClosed() && !getSources().isEmpty()) {
+        } else if (damaged.get().isClosed() && !getSources().isEmpty() && reserveSpace(damaged.get())) {
             new Transfer(damaged.get()).requestBatches();
         } else {
             loop.schedule(RETRY_INTERVAL, this::repairNextSegment);
         }
+    }
+
+    /** Without space for the copy, the upload by another ISR member makes the repair unnecessary, if there is one. */
+    private boolean reserveSpace(LocalSegment segment) {
+        boolean isRequired = partition.get().state().isr().stream().allMatch(id -> id == cluster.getBrokerId());
+        return diskBudget.reserveSpace(segment.getSizeBytes(), isRequired);
     }
 
     private List<BrokerRegistration> getSources() {
@@ -101,6 +111,7 @@ public final class SegmentRepairer {
         private final LocalSegment segment;
         private final SegmentRepair repair;
         private final long endOffset;
+        private long reservedBytes;
         private long nextOffset;
         private int failureCount;
         private @Nullable Connection connection;
@@ -111,6 +122,7 @@ public final class SegmentRepairer {
             this.repair = log.startRepair(segment);
             this.nextOffset = segment.getStartOffset();
             this.endOffset = segment.getEndOffset();
+            this.reservedBytes = segment.getSizeBytes();
         }
 
         void requestBatches() {
@@ -193,6 +205,7 @@ public final class SegmentRepairer {
             loop.handleCompletion(
                     repair.commitRepair(),
                     ignored -> {
+                        releaseSpace();
                         LOG.info(
                                 "Repaired the offsets [{}, {}) of partition={} from another replica",
                                 segment.getStartOffset(),
@@ -219,7 +232,13 @@ public final class SegmentRepairer {
         private void abortTransfer() {
             closeConnection();
             repair.abortRepair();
+            releaseSpace();
             loop.schedule(RETRY_INTERVAL, SegmentRepairer.this::repairNextSegment);
+        }
+
+        private void releaseSpace() {
+            diskBudget.releaseSpace(reservedBytes);
+            reservedBytes = 0;
         }
 
         private void closeConnection() {

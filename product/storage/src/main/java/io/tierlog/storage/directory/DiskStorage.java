@@ -162,6 +162,11 @@ public final class DiskStorage implements LocalStorage {
             for (ShardRecovery.Result result : results) {
                 checkpoints.add(result.store().syncAndClose());
             }
+            // The new WALs are written beside the old ones, perhaps on a nearly full volume.
+            spareFiles.deleteInheritedFiles();
+            if (!hasDamage(results)) {
+                directory.removeUnreferencedFiles(metadata, checkpoints);
+            }
             metadata = directory.createWals(
                     metadata.directoryId(), metadata.isDamaged() || hasDamage(results), checkpoints);
             results = recoverShards.apply(metadata);

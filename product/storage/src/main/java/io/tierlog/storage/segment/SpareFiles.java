@@ -76,6 +76,15 @@ public final class SpareFiles {
         runAfterExpiration(() -> deleteSpares(inheritedSpares));
     }
 
+    /** Deletes the files that the previous process has left. Blocking. */
+    public synchronized void deleteInheritedFiles() throws IOException {
+        for (Spare spare : inheritedSpares) {
+            disk.delete(spare.path());
+            spareBytes.addAndGet(-spare.sizeBytes());
+        }
+        inheritedSpares.clear();
+    }
+
     /** Deletes every spare file now, and then runs {@code onCompletion} on the deleting thread. */
     public void deleteAllFiles(Runnable onCompletion) {
         deleteSpares(inheritedSpares);

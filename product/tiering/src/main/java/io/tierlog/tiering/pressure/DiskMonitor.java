@@ -60,6 +60,7 @@ public final class DiskMonitor implements DiskBudget {
     private final EventLoop loop;
     private final Worker worker;
     private final AtomicLong backlogBytes = new AtomicLong();
+    private final AtomicLong reservedBytes = new AtomicLong();
     private final AtomicInteger backloggedReplicaCount = new AtomicInteger();
     private final List<Runnable> pressureListeners = new CopyOnWriteArrayList<>();
     /** The size of {@code retained/}, which only the operator empties. */
@@ -131,7 +132,7 @@ public final class DiskMonitor implements DiskBudget {
         if (logBytes < capacityBytes * REFUSAL_FRACTION && (fitsCapacity(refusedBytes) || logBytes == 0)) {
             refusedBytes = 0;
         }
-        nearLimit = capacityBytes * FULL_FRACTION - logBytes < EXACT_CHECK_BYTES;
+        nearLimit = capacityBytes * FULL_FRACTION - logBytes - reservedBytes.get() < EXACT_CHECK_BYTES;
         backlogPressure = logBytes >= capacityBytes * REFUSAL_FRACTION ? Math.max(1, backlogShare) : backlogShare;
         pressure = volumeFull || refusedBytes > 0 ? FULL_PRESSURE : backlogPressure;
     }
@@ -154,6 +155,22 @@ public final class DiskMonitor implements DiskBudget {
             return false;
         }
         return pressure != FULL_PRESSURE;
+    }
+
+    @Override
+    public synchronized boolean reserveSpace(long sizeBytes, boolean isRequired) {
+        if (!isRequired && !fitsCapacity(sizeBytes)) {
+            return false;
+        }
+        reservedBytes.addAndGet(sizeBytes);
+        updatePressure();
+        return true;
+    }
+
+    @Override
+    public void releaseSpace(long sizeBytes) {
+        reservedBytes.addAndGet(-sizeBytes);
+        updatePressure();
     }
 
     @Override
@@ -201,8 +218,8 @@ public final class DiskMonitor implements DiskBudget {
         return Math.max(1, Math.max(configuredBytes / 4, configuredBytes - otherBytes) - quarantineBytes);
     }
 
-    private boolean fitsCapacity(int sizeBytes) {
-        return storage.getLogBytes() + sizeBytes <= capacityBytes * FULL_FRACTION;
+    private boolean fitsCapacity(long sizeBytes) {
+        return storage.getLogBytes() + reservedBytes.get() + sizeBytes <= capacityBytes * FULL_FRACTION;
     }
 
     private void pollFileSystem() {

@@ -69,16 +69,19 @@ public final class LocalEviction {
         evictExpiredSegments();
         discardStaleEntries();
         matchSegments();
-        if (replica.getTopic().getPolicy().keepsLocalCopy()) {
-            return Long.MAX_VALUE;
-        }
+        boolean keepsLocalCopy = replica.getTopic().getPolicy().keepsLocalCopy();
         TopicConfig config = replica.getTopic().config();
         long hiddenEndOffset = replica.getTopic().isDeleted()
                 ? Long.MAX_VALUE
                 : replica.getRemoteLog().logStartOffset();
-        long mandatoryEndOffset = Math.max(replica.getRemoteLog().getRetainedStartOffset(), findDamageEndOffset());
+        // No follower can copy a damaged segment, and none is repaired after its upload.
+        long mandatoryEndOffset =
+                Math.max(keepsLocalCopy ? 0 : replica.getRemoteLog().getRetainedStartOffset(), findDamageEndOffset());
         while (!matches.isEmpty()) {
             Match match = matches.getFirst();
+            if (keepsLocalCopy && match.endOffset() > mandatoryEndOffset) {
+                break;
+            }
             RemoteSegment entry = match.entry();
             long expiryTimeMs = RemoteRetention.computeExpiryTimeMs(entry.commitTimeMs(), config.localRetentionMs());
             boolean due = match.endOffset() <= Math.max(mandatoryEndOffset, hiddenEndOffset)

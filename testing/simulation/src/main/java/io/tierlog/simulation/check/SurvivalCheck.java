@@ -1,5 +1,8 @@
 package io.tierlog.simulation.check;
 
+import java.util.stream.LongStream;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
@@ -45,8 +48,8 @@ public final class SurvivalCheck {
     /** The partitions that the operator has recovered with {@code --proven-only}. */
     private final Set<PartitionId> provenOnlyPartitions = new HashSet<>();
 
-    /** The offsets inside gaps whose records had a copy when the gap was recorded. */
-    private final Map<PartitionId, List<OffsetRange>> skippedCopies = new LinkedHashMap<>();
+    /** The offsets inside gaps whose records had a copy when the gap was recorded, unless an incident has destroyed it. */
+    private final Map<PartitionId, SortedSet<Long>> skippedCopies = new LinkedHashMap<>();
 
     public SurvivalCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -74,7 +77,13 @@ public final class SurvivalCheck {
                                 .formatted(offset, partitionId));
             }
         });
+        Map<PartitionId, Set<Long>> previousCopies = new LinkedHashMap<>();
+        skippedCopies.keySet().forEach(partitionId -> previousCopies.put(partitionId, listStoredOffsets(partitionId)));
         destruction.run();
+        previousCopies.forEach((partitionId, offsets) -> {
+            offsets.removeAll(listStoredOffsets(partitionId));
+            Objects.requireNonNull(skippedCopies.get(partitionId)).removeAll(offsets);
+        });
         findFirstLostOffsets().forEach(this::acceptLoss);
     }
 
@@ -145,9 +154,10 @@ public final class SurvivalCheck {
 
     /** Records offsets inside a gap whose records must stay on a disk. */
     public void addSkippedCopies(PartitionId partitionId, OffsetRange offsets) {
-        if (offsets.startOffset() < offsets.endOffset()) {
-            skippedCopies.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(offsets);
-        }
+        LongStream.range(offsets.startOffset(), offsets.endOffset())
+                .forEach(offset -> skippedCopies
+                        .computeIfAbsent(partitionId, _ -> new TreeSet<>())
+                        .add(offset));
     }
 
     /** Checks, after every disk has returned, that each loss is reported and that no skipped copy has been deleted. */
@@ -155,30 +165,33 @@ public final class SurvivalCheck {
         if (!firstLostOffsets.isEmpty()) {
             throw new AssertionError("No gap reports the loss of the records from " + firstLostOffsets);
         }
-        skippedCopies.forEach((partitionId, ranges) -> {
-            Set<Long> storedOffsets = cluster.getBrokers().stream()
-                    .map(broker -> broker.getNode().getDisk())
-                    .flatMap(disk -> Stream.concat(
-                            StoredRecords.readFiles(disk, partitionId).stream(),
-                            StoredRecords.readLogs(disk.takeSnapshot()).stream()))
-                    .filter(stored -> stored.partitionId().equals(partitionId))
-                    .map(StoredRecord::offset)
-                    .collect(Collectors.toSet());
-            long logStartOffset = getCommits(partitionId).getDeletedEndOffset();
-            for (OffsetRange range : ranges) {
-                for (long offset = Math.max(range.startOffset(), logStartOffset);
-                        offset < range.endOffset();
-                        offset++) {
-                    if (!storedOffsets.contains(offset)) {
-                        throw new AssertionError(
-                                "A surviving copy was given up: no disk has offset=%d of the skipped records %s any more (partition=%s)"
-                                        .formatted(offset, range, partitionId));
-                    }
-                }
+        skippedCopies.forEach((partitionId, offsets) -> {
+            SortedSet<Long> missingOffsets =
+                    new TreeSet<>(offsets.tailSet(getCommits(partitionId).getDeletedEndOffset()));
+            missingOffsets.removeAll(listStoredOffsets(partitionId));
+            if (!missingOffsets.isEmpty()) {
+                throw new AssertionError(
+                        "A surviving copy was given up: no disk has the skipped record at offset=%d any more (partition=%s)"
+                                .formatted(missingOffsets.first(), partitionId));
             }
         });
         skippedCopies.clear();
         confirmedPartitions.clear();
+    }
+
+    /** Returns the offsets in the logs and files of the attached disks, and in the logs of the detached ones. */
+    private Set<Long> listStoredOffsets(PartitionId partitionId) {
+        List<StoredRecord> records = new ArrayList<>();
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            SimulatedDisk disk = broker.getNode().getDisk();
+            records.addAll(StoredRecords.readFiles(disk, partitionId));
+            records.addAll(StoredRecords.readLogs(disk.takeSnapshot()));
+        }
+        detachedDisks.values().forEach(disk -> records.addAll(StoredRecords.readLogs(disk)));
+        return records.stream()
+                .filter(stored -> stored.partitionId().equals(partitionId))
+                .map(StoredRecord::offset)
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private CommitHistory getCommits(PartitionId partitionId) {

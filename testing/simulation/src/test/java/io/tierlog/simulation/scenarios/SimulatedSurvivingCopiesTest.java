@@ -101,6 +101,27 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
+    void keepsARemovedReplicaUntilARemainingOneHasLed() {
+        long endOffset = getLog(leader).getEndOffset();
+        List<Integer> remainingIds = List.of(leader.getBrokerId(), firstFollower.getBrokerId());
+        store.setFaultInjector(call -> call.key().startsWith("metadata/") ? StoreFault.NONE : StoreFault.UNAVAILABLE);
+        eraseDisks(List.of(leader, firstFollower));
+        cluster.sendToController(new ControllerRequest.ReassignPartition(partitionId, remainingIds));
+
+        assertNever("the last copy was deleted", Duration.ofSeconds(5), () -> secondFollower.findLog(partitionId) == null);
+
+        store.clearFaults();
+        cluster.startAllNodes();
+        simulation.runFor(Duration.ofSeconds(5));
+        operator.repeatUntil(
+                "a writable leader",
+                () -> getState().hasWritableLeader(),
+                () -> operator.sendRecovery(partitionId, false));
+        assertThat(getRemoteLog().gaps()).allMatch(gap -> gap.startOffset() == endOffset);
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
     void recoveryKeepsTheOnlyLogThatSurvivesARestore() {
         long endOffset = getLog(leader).getEndOffset();
         simulation.runFor(Duration.ofSeconds(5));
