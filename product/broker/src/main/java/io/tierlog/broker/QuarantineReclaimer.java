@@ -1,8 +1,8 @@
 package io.tierlog.broker;
 
-import io.tierlog.metadata.MetadataImage;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.storage.Quarantine;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -77,7 +77,7 @@ final class QuarantineReclaimer {
                 && image.topics().values().stream()
                         .flatMap(topic -> topic.partitions().stream())
                         .allMatch(partition -> partition.state().hasWritableLeader()
- && image.isBrokerActive(partition.state().leaderId())
+                                && image.isBrokerActive(partition.state().leaderId())
                                 && partition.remoteLog().listLostRanges().isEmpty());
     }
 }

@@ -199,8 +199,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             return;
         }
         if (repairer == null) {
-            repairer =
-                    new SegmentRepairer(environment, loop, cluster, log, diskBudget, () -> partition, listener::onSegmentsChanged);
+            repairer = new SegmentRepairer(
+                    environment, loop, cluster, log, diskBudget, () -> partition, listener::onSegmentsChanged);
         }
         repairer.startRepair();
         listener.onSegmentsChanged();

@@ -1,6 +1,5 @@
 package io.tierlog.replication.repair;
 
-import io.tierlog.storage.DiskBudget;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
@@ -12,6 +11,7 @@ import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.replication.protocol.ClusterView;
+import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.SegmentRepair;

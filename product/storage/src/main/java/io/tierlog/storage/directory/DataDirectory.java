@@ -1,9 +1,9 @@
 package io.tierlog.storage.directory;
 
-import io.tierlog.storage.Quarantine;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.storage.Quarantine;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.log.Checkpoint;
 import io.tierlog.storage.log.LogState;

@@ -1,6 +1,5 @@
 package io.tierlog.storage.directory;
 
-import io.tierlog.storage.Quarantine;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.Disk;
@@ -8,6 +7,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.storage.LocalStorage;
 import io.tierlog.storage.LogStore;
+import io.tierlog.storage.Quarantine;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.log.Checkpoint;
 import io.tierlog.storage.log.ShardLogStore;

@@ -1,15 +1,13 @@
 package io.tierlog.simulation.scenarios;
 
-import io.tierlog.storage.LocalSegment;
-import io.tierlog.metadata.Topic;
-import io.tierlog.simulation.client.SimulatedCommitter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.metadata.Topic;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.StoreFault;
-import io.tierlog.simulation.client.Workload;
+import io.tierlog.simulation.client.SimulatedCommitter;
 import io.tierlog.simulation.cluster.SimulatedBroker;
-import java.nio.file.Path;
+import io.tierlog.storage.LocalSegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +59,8 @@ class DamagedDiskScenariosTest extends SimulatedScenarioFixture {
         cluster.startAllNodes();
         cluster.waitUntilHealthy();
         cluster.createTopic("events", 1, Map.of());
-        partitionId = cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1, Map.of("retention.ms", "-1")).getFirst();
+        partitionId = cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1, Map.of("retention.ms", "-1"))
+                .getFirst();
         checker.getHistory(partitionId).allowDeletionBelow(Long.MAX_VALUE);
         SimulatedCommitter committer = new SimulatedCommitter(cluster, checker, partitionId, "events", "billing");
         committer.startCommitting();

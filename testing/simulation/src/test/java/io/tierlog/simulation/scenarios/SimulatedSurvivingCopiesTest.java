@@ -108,7 +108,8 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
         eraseDisks(List.of(leader, firstFollower));
         cluster.sendToController(new ControllerRequest.ReassignPartition(partitionId, remainingIds));
 
-        assertNever("the last copy was deleted", Duration.ofSeconds(5), () -> secondFollower.findLog(partitionId) == null);
+        assertNever(
+                "the last copy was deleted", Duration.ofSeconds(5), () -> secondFollower.findLog(partitionId) == null);
 
         store.clearFaults();
         cluster.startAllNodes();

@@ -109,7 +109,7 @@ class SyncBeforeAcknowledgementTest {
 
     private Process startTracer(List<Long> pids, Path traceFile) throws IOException, InterruptedException {
         List<String> command =
-                new ArrayList<>(List.of(Programs.findProgram("strace"), "-f", "-y", "-xx", "-s", "65536"));
+                new ArrayList<>(List.of(Programs.findProgram("strace"), "-f", "-y", "-xx", "-s", "1048576"));
         command.addAll(List.of("-e", "trace=write,writev,sendto,sendmsg,pwrite64,pwritev,fsync,fdatasync"));
         command.addAll(List.of("-e", WRITE_DELAY, "-e", "signal=none", "-o", traceFile.toString()));
         pids.forEach(pid -> command.addAll(List.of("-p", pid.toString())));
