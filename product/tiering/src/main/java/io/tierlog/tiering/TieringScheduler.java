@@ -31,6 +31,14 @@ final class TieringScheduler implements ShardTiering {
     /** How long changes of the logs are collected, which keeps tiering off the hot path. */
     private static final Duration LOG_CHANGE_DELAY = Duration.ofMillis(20);
 
+    /**
+     * Under load every log changes within {@link #LOG_CHANGE_DELAY}. Each round evaluates a part of them in the order of
+     * their changes, and reaches any of them within this many rounds. See journal/interval-polling.md.
+     */
+    private static final int MAX_LOG_CHANGE_ROUNDS = 10;
+
+    private static final int MIN_REPLICAS_PER_ROUND = 32;
+
     private record Deadline(long clusterTimeMs, PartitionId partitionId) {}
 
     private final Clock clock;
@@ -47,6 +55,7 @@ final class TieringScheduler implements ShardTiering {
             new TreeMap<>(Comparator.comparingLong(Deadline::clusterTimeMs).thenComparing(Deadline::partitionId));
     private final Map<PartitionId, Deadline> deadlines = new HashMap<>();
     private final Set<ScheduledPartitionTiering> changedReplicas = new LinkedHashSet<>();
+    private final Set<ScheduledPartitionTiering> replicasWithLogChange = new LinkedHashSet<>();
     private MetadataImage image = MetadataImage.EMPTY;
     private boolean evaluationQueued;
     private boolean evaluationScheduled;
@@ -118,16 +127,10 @@ final class TieringScheduler implements ShardTiering {
         }
     }
 
-    /** Evaluates {@code replica} within {@link #LOG_CHANGE_DELAY}. */
+    /** Evaluates {@code replica} within {@link #MAX_LOG_CHANGE_ROUNDS} rounds, and in the next one under disk pressure. */
     void evaluateAfterLogChange(ScheduledPartitionTiering replica) {
-        changedReplicas.add(replica);
-        if (!evaluationScheduled) {
-            evaluationScheduled = true;
-            loop.schedule(LOG_CHANGE_DELAY, () -> {
-                evaluationScheduled = false;
-                evaluateChangedReplicas();
-            });
-        }
+        replicasWithLogChange.add(replica);
+        scheduleRound();
     }
 
     void evaluateAllReplicas() {
@@ -157,11 +160,30 @@ final class TieringScheduler implements ShardTiering {
         setDeadline(replica, Long.MAX_VALUE);
         replicas.remove(replica);
         changedReplicas.remove(replica);
+        replicasWithLogChange.remove(replica);
+    }
+
+    private void scheduleRound() {
+        if (!evaluationScheduled && !replicasWithLogChange.isEmpty()) {
+            evaluationScheduled = true;
+            loop.schedule(LOG_CHANGE_DELAY, this::runRound);
+        }
+    }
+
+    private void runRound() {
+        evaluationScheduled = false;
+        int maxReplicaCount = getDiskPressure() >= DiskMonitor.UPLOAD_PRIORITY_PRESSURE
+                ? replicas.size()
+                : Math.max(MIN_REPLICAS_PER_ROUND, Math.ceilDiv(replicas.size(), MAX_LOG_CHANGE_ROUNDS));
+        replicasWithLogChange.stream().limit(maxReplicaCount).forEach(changedReplicas::add);
+        evaluateChangedReplicas();
+        scheduleRound();
     }
 
     private void evaluateChangedReplicas() {
         List<ScheduledPartitionTiering> evaluatedReplicas = List.copyOf(changedReplicas);
         changedReplicas.clear();
+        evaluatedReplicas.forEach(replicasWithLogChange::remove);
         evaluatedReplicas.forEach(ScheduledPartitionTiering::evaluateState);
         evictEarly();
         diskMonitor.updatePressure();

@@ -71,6 +71,26 @@ class UploadTest {
     }
 
     @Test
+    void uploadsTheLastOfManyLogsThatChangeContinuously() {
+        int partitionCount = 400;
+        int lastPartition = partitionCount - 1;
+        TieringFixture fixture = new TieringFixture(1, partitionCount);
+        fixture.appendRecord(lastPartition, 100);
+        fixture.leader.closeSegment(lastPartition);
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+
+        for (int round = 0; round < 25; round++) {
+            fixture.leader.runOnShard(
+                    () -> fixture.leader.tieredLogs.subList(0, lastPartition).forEach(PartitionTiering::onLogChanged));
+            if (round == 0) {
+                fixture.leader.commitLog(lastPartition);
+            }
+            fixture.simulation.runFor(Duration.ofMillis(20));
+        }
+        assertThat(fixture.getRemoteLog(lastPartition).endOffset()).isEqualTo(1);
+    }
+
+    @Test
     void uploadsASegmentThatAMarkerClosedOnlyWhenTheMarkerIsCommitted() {
         fixture.appendRecord(0, 100);
         fixture.leader.commitLog(0);
