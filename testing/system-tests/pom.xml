@@ -41,6 +41,16 @@
         <configuration>
           <!-- Each test class runs a cluster of seven JVMs: one class at a time per four cores. -->
           <forkCount>0.25C</forkCount>
+          <!-- The selection of scripts/test. scripts/test-system replaces it with all classes. -->
+          <includes>
+            <include>MainJobTest</include>
+            <include>FullCrashTest</include>
+            <include>ConsumerGroupTest</include>
+            <include>RestoreTest</include>
+            <include>TransactionTest</include>
+            <include>StoredDataTest</include>
+            <include>ModuleBoundaryTest</include>
+          </includes>
           <argLine>${test.jvm.options} -Xmx2g</argLine>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
