@@ -1,5 +1,7 @@
 package io.tierlog.replication.copies;
 
+import static io.tierlog.common.EpochStart.NO_DIVERGENCE;
+
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
@@ -19,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares a local log with the history that the metadata records: the remote chain, and then the committed epochs. */
 public record LogComparison(LocalLog log, Partition partition, CommittedLog committedLog) {
-    private static final long NO_DIVERGENCE = Long.MAX_VALUE;
-
     /** Describes the log, whose end must be synced, to the controller. */
     public ControllerRequest.ReportLog createReport(int brokerId, long brokerEpoch) {
         long remoteEndOffset = partition.remoteLog().endOffset();
@@ -123,7 +123,7 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
     /** Returns the first offset of {@code segment} that the history gives to another epoch. */
     private long findDivergenceOffset(LocalSegment segment) {
         RemoteLog remoteLog = partition.remoteLog();
-        long offset = findOtherEpoch(
+        long offset = EpochStart.findOtherEpoch(
                 remoteLog.epochs(),
                 segment.getEpoch(),
                 segment.getStartOffset(),
@@ -131,22 +131,10 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
         // A leader after the report may have committed records that the reporting leader did not have.
         return offset != NO_DIVERGENCE || log.getLastEpoch() > committedLog.getLastEpoch()
                 ? offset
-                : findOtherEpoch(
+                : EpochStart.findOtherEpoch(
                         committedLog.epochs(),
                         segment.getEpoch(),
                         Math.max(segment.getStartOffset(), remoteLog.endOffset()),
                         segment.getEndOffset());
-    }
-
-    private static long findOtherEpoch(List<EpochStart> epochs, int epoch, long startOffset, long endOffset) {
-        for (int index = 0; index < epochs.size(); index++) {
-            long offset = Math.max(startOffset, epochs.get(index).startOffset());
-            long epochEndOffset =
-                    index + 1 < epochs.size() ? epochs.get(index + 1).startOffset() : Long.MAX_VALUE;
-            if (epochs.get(index).epoch() != epoch && offset < Math.min(endOffset, epochEndOffset)) {
-                return offset;
-            }
-        }
-        return NO_DIVERGENCE;
     }
 }

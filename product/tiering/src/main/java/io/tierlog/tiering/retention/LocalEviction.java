@@ -1,5 +1,6 @@
 package io.tierlog.tiering.retention;
 
+import io.tierlog.common.EpochStart;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
@@ -148,16 +149,26 @@ public final class LocalEviction {
         long obsoleteEndOffset = partition == null
                 ? remoteLog.logStartOffset()
                 : Math.min(remoteLog.getObsoleteEndOffset(), partition.findObsoleteEndOffset(log.getLastEpoch()));
-        long unreadEndOffset =
-                Math.max(obsoleteEndOffset, remoteLog.getCompaction().compactedEndOffset());
-        long limitOffset = Math.min(Math.min(unreadEndOffset, remoteLog.endOffset()), log.getHighWatermark());
+        long limitOffset = Math.min(remoteLog.endOffset(), log.getHighWatermark());
         while (!log.getSegments().isEmpty()) {
             LocalSegment segment = log.getSegments().getFirst();
             boolean complete = segment.isClosed() || segment.getEndOffset() == remoteLog.endOffset();
-            if (segment.getEndOffset() > limitOffset || !complete || deleteSegment(segment) == 0) {
+            boolean unread = segment.getEndOffset() <= obsoleteEndOffset || isCompacted(segment, remoteLog);
+            if (segment.getEndOffset() > limitOffset || !complete || !unread || deleteSegment(segment) == 0) {
                 return;
             }
         }
+    }
+
+    /** Compaction has not read the records that a recovery skipped or replaced, of which a late disk may hold the last copy. */
+    private static boolean isCompacted(LocalSegment segment, RemoteLog remoteLog) {
+        long startOffset = segment.getStartOffset();
+        long endOffset = segment.getEndOffset();
+        return endOffset <= remoteLog.getCompaction().compactedEndOffset()
+                && remoteLog.gaps().stream()
+                        .noneMatch(gap -> startOffset < gap.endOffset() && endOffset > gap.startOffset())
+                && EpochStart.findOtherEpoch(remoteLog.epochs(), segment.getEpoch(), startOffset, endOffset)
+                        == EpochStart.NO_DIVERGENCE;
     }
 
     private long deleteSegment(LocalSegment segment) {

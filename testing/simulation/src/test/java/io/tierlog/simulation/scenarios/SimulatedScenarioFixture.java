@@ -59,11 +59,14 @@ abstract class SimulatedScenarioFixture {
         return 3;
     }
 
+    Map<String, String> getTopicSettings() {
+        return Map.of("segment.bytes", "65536", "local.retention.ms", "1");
+    }
+
     void startCluster() {
         cluster.startAllNodes();
         cluster.waitUntilHealthy();
-        partitionId = cluster.createTopic("events", 1, Map.of("segment.bytes", "65536", "local.retention.ms", "1"))
-                .getFirst();
+        partitionId = cluster.createTopic("events", 1, getTopicSettings()).getFirst();
         history = checker.getHistory(partitionId);
         producer = new SimulatedProducer(cluster, history, true);
         producer.produceBatches(5);
