@@ -175,7 +175,7 @@ public final class BrokerHealth {
         BrokerCondition previous = condition;
         condition = new BrokerCondition(
                 (int) Math.min(watchdog.onTick() * TICK_INTERVAL.toMillis(), Integer.MAX_VALUE),
-                peers.onTick(previous.unreachableBrokerIds()),
+                peers.onTick(previous.unreachableBrokerIds(), isProbing()),
                 measureDelays());
         if (!condition.equals(previous)) {
             metadataClient.reportCondition(condition);
@@ -190,13 +190,17 @@ public final class BrokerHealth {
         updateIsolation();
     }
 
+    private boolean isProbing() {
+        return idleTicks < IDLE_TICKS;
+    }
+
     private BrokerDelays measureDelays() {
         BrokerRegistration registration = image == null ? null : image.getBroker(brokerId);
-        boolean wasProbing = idleTicks < IDLE_TICKS;
+        boolean wasProbing = isProbing();
         idleTicks = hasAppends.getAsBoolean() || (registration != null && registration.isDemoted())
                 ? 0
                 : Math.min(idleTicks + 1, IDLE_TICKS);
-        boolean probing = idleTicks < IDLE_TICKS;
+        boolean probing = isProbing();
         if (probing != wasProbing) {
             probes.setEnabled(probing);
         }

@@ -60,10 +60,10 @@ final class PeerMonitor {
     }
 
     /** Advances the probes and returns the unreachable brokers; the differences from {@code previousIds} are logged. */
-    List<Integer> onTick(List<Integer> previousIds) {
+    List<Integer> onTick(List<Integer> previousIds, boolean measuresRoundTrips) {
         List<Integer> unreachableIds = new ArrayList<>();
         probes.forEach((peerId, probe) -> {
-            probe.onTick();
+            probe.onTick(measuresRoundTrips);
             Endpoint address = probe.getPeer().replicationAddress();
             if (probe.isUnreachable()) {
                 unreachableIds.add(peerId);
@@ -84,7 +84,7 @@ final class PeerMonitor {
     /** Returns the lower median, which a slow minority of the peers does not raise, or 0 without peers. */
     int computeMedianRoundTripMs() {
         int[] roundTripsMs = streamAnsweringPeers()
-                .mapToInt(PeerProbe::getRoundTripMs)
+                .mapToInt(PeerProbe::computeMinRoundTripMs)
                 .sorted()
                 .toArray();
         return roundTripsMs.length == 0 ? 0 : roundTripsMs[(roundTripsMs.length - 1) / 2];

@@ -10,6 +10,7 @@ import io.tierlog.common.io.Network;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.replication.ShardReplication;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,8 @@ final class PeerProbe implements ConnectionHandler {
     private static final int REQUEST_TICKS = 5;
     private static final int TIMEOUT_TICKS = 15;
 
-    /** A round trip of at least this is measured again in the next tick, since it may have met a short queue. */
-    private static final int REPEATED_ROUND_TRIP_MS = 10;
+    /** The minimum of this many round trips counts: a queue lengthens some of them, and a slow link lengthens all. */
+    private static final int ROUND_TRIP_SAMPLE_COUNT = 4;
 
     private final Network network;
     private final Clock clock;
@@ -38,11 +39,12 @@ final class PeerProbe implements ConnectionHandler {
     /** The send times of the unanswered requests of the connection. */
     private final ArrayDeque<Long> requestNanos = new ArrayDeque<>();
 
+    private final int[] roundTripsMs = new int[ROUND_TRIP_SAMPLE_COUNT];
     private @Nullable Connection connection;
     private int tickCount;
     private int connectionTicks;
     private int silentTicks;
-    private int roundTripMs;
+    private int sampleIndex;
     private boolean answered;
     private boolean peerHasSession;
     private boolean peerReachesThisBroker;
@@ -75,8 +77,8 @@ final class PeerProbe implements ConnectionHandler {
         return answered && !isUnreachable();
     }
 
-    int getRoundTripMs() {
-        return roundTripMs;
+    int computeMinRoundTripMs() {
+        return Arrays.stream(roundTripsMs).min().orElseThrow();
     }
 
     boolean hasPeerSession() {
@@ -87,13 +89,14 @@ final class PeerProbe implements ConnectionHandler {
         return peerReachesThisBroker;
     }
 
-    void onTick() {
+    /** While {@code measuresRoundTrips}, each tick sends a request unless one is unanswered. */
+    void onTick(boolean measuresRoundTrips) {
         silentTicks = Math.min(silentTicks + 1, TIMEOUT_TICKS);
         if (++connectionTicks >= (isUnreachable() ? TIMEOUT_TICKS : CONNECTION_TICKS)) {
             onClosed();
         }
         if (tickCount++ % REQUEST_TICKS == 0
-                || (roundTripMs >= REPEATED_ROUND_TRIP_MS && connection != null && requestNanos.isEmpty())) {
+                || (measuresRoundTrips && connection != null && requestNanos.isEmpty())) {
             if (connection == null) {
                 connectionTicks = 0;
                 connection = network.connect(
@@ -111,7 +114,8 @@ final class PeerProbe implements ConnectionHandler {
             silentTicks = 0;
             answered = true;
             if (!requestNanos.isEmpty()) {
-                roundTripMs = (int) TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - requestNanos.remove());
+                sampleIndex = (sampleIndex + 1) % ROUND_TRIP_SAMPLE_COUNT;
+                roundTripsMs[sampleIndex] = (int) TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - requestNanos.remove());
             }
             peerHasSession = response.readBoolean();
             peerReachesThisBroker = response.readBoolean();

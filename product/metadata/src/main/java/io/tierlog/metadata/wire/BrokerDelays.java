@@ -6,7 +6,7 @@ import io.tierlog.metadata.DemotionCause;
  * What a broker's probes measured in the last second. They do not queue behind its shards, so they describe the machine.
  *
  * @param syncMs the median duration of a synced write of one block
- * @param roundTripMs the median round trip to the other brokers
+ * @param roundTripMs the median, over the other brokers, of the shortest recent round trip
  * @param pausedMs the sum of the pauses of the process
  */
 public record BrokerDelays(int syncMs, int roundTripMs, int pausedMs) {
