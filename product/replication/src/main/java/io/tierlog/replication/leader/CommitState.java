@@ -32,6 +32,7 @@ final class CommitState {
     private final PartitionId partitionId;
     private final int brokerId;
     private final IntFunction<@Nullable BrokerRegistration> brokers;
+    private final FollowerWarmUp warmUp;
     private PartitionState state;
     private int configuredMinIsrSize;
     private long remoteEndOffset;
@@ -43,17 +44,20 @@ final class CommitState {
 
     private boolean epochMarkerCommitted;
     private long requestedUploadedOffset = -1;
+    private long previousTickOffset;
 
     /** Starts the epoch of {@code state}; {@code brokers} returns the current registration of a broker id. */
     CommitState(
             PartitionId partitionId,
             IntFunction<@Nullable BrokerRegistration> brokers,
+            FollowerWarmUp warmUp,
             PartitionState state,
             int configuredMinIsrSize,
             long remoteEndOffset) {
         this.partitionId = partitionId;
         this.brokerId = state.leaderId();
         this.brokers = brokers;
+        this.warmUp = warmUp;
         this.state = state;
         updateMetadata(state, configuredMinIsrSize, remoteEndOffset);
     }
@@ -143,11 +147,11 @@ final class CommitState {
         return registration != null
                 && registration.status() == BrokerRegistration.Status.ACTIVE
                 && registration.brokerEpoch() == link.getBrokerEpoch()
-                && (!registration.isDemoted() || needsDemotedFollower());
+                && (!(registration.isDemoted() || warmUp.defersAdmission(registration, partitionId)) || needsSlowFollower());
     }
 
-    /** Returns whether the ISR, without its lagging members, is too small to do without demoted brokers. */
-    private boolean needsDemotedFollower() {
+    /** Returns whether the ISR, without its lagging members, is too small to do without brokers that are demoted or warm up. */
+    private boolean needsSlowFollower() {
         int memberCount = 1;
         for (FollowerProgress follower : requiredFollowers) {
             memberCount += follower.isLagging() ? 0 : 1;
@@ -208,7 +212,14 @@ final class CommitState {
     void onTick(long leaderSyncedOffset, long pendingProbe) {
         for (FollowerProgress follower : followers) {
             follower.measureLag(leaderSyncedOffset, pendingProbe);
+            if (!isMember(follower)
+                    && follower.isKeepingUp()
+                    && leaderSyncedOffset > previousTickOffset
+                    && follower.getBrokerId() == state.replicas().getFirst()) {
+                warmUp.offerCanary(follower.getBrokerId(), partitionId);
+            }
         }
+        previousTickOffset = leaderSyncedOffset;
         proposedInTick = false;
     }
 

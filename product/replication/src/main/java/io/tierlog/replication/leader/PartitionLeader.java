@@ -67,6 +67,7 @@ public final class PartitionLeader implements Leadership {
             LeaderRequests requests,
             CommittedLogReporter committedLogReporter,
             Pacing pacing,
+            FollowerWarmUp warmUp,
             ProbeCounter probes,
             TickQueue ticks,
             DiskBudget diskBudget,
@@ -80,6 +81,7 @@ public final class PartitionLeader implements Leadership {
         this.commitState = new CommitState(
                 log.getPartitionId(),
                 cluster::findBroker,
+                warmUp,
                 state,
                 state.getEffectiveMinIsrSize(topic.config()),
                 remoteEndOffset);

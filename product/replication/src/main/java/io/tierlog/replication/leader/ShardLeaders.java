@@ -33,6 +33,7 @@ public final class ShardLeaders {
     private final ClusterView cluster;
     private final RangeReader rangeReader;
     private final Pacing pacing;
+    private final FollowerWarmUp warmUp;
     private final DiskBudget diskBudget;
     private final @Nullable ZstdCodec crossRackCodec;
     private final Function<PartitionId, @Nullable PartitionLeader> leaderLookup;
@@ -60,6 +61,7 @@ public final class ShardLeaders {
         this.cluster = cluster;
         this.rangeReader = rangeReader;
         this.pacing = pacing;
+        this.warmUp = new FollowerWarmUp(pacing::isBusy);
         this.diskBudget = diskBudget;
         this.crossRackCodec = crossRackCodec;
         this.leaderLookup = leaderLookup;
@@ -78,6 +80,7 @@ public final class ShardLeaders {
                 requests,
                 committedLogReporter,
                 pacing,
+                warmUp,
                 probes,
                 ticks,
                 diskBudget,
@@ -105,6 +108,9 @@ public final class ShardLeaders {
     /** Advances the timeouts of the streams and of the leaders that have unfinished work. */
     public void onTick() {
         requests.onTick();
+        if (cluster.hasImage()) {
+            warmUp.onTick(cluster.getImage().brokers().values());
+        }
         List.copyOf(streams).forEach(LeaderStream::onTick);
         ticks.runTasks();
         committedLogReporter.onTick();

@@ -64,6 +64,11 @@ public final class Pacing {
         return recentAppends;
     }
 
+    /** Returns whether the last tick had at least 6,000 appends per second. */
+    public boolean isBusy() {
+        return loadFraction >= 0.5;
+    }
+
     public long getReplicationIntervalNanos() {
         return (long) (loadFraction * intervalScale * MAX_REPLICATION_INTERVAL_NANOS);
     }

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +29,11 @@ class CommitStateTest {
     private static final long LOG_END_OFFSET = 100;
 
     private final Map<Integer, BrokerRegistration.Status> statuses = new HashMap<>();
+    private boolean shardBusy = true;
+    private final FollowerWarmUp warmUp = new FollowerWarmUp(() -> shardBusy);
     private CommitState commitState;
+    private List<Integer> replicas = List.of(1, 2, 3);
+    private long registeredEpoch = BROKER_EPOCH;
     private int partitionEpoch;
     private int demotedBrokerId = -1;
 
@@ -209,6 +214,7 @@ class CommitStateTest {
         commitState = new CommitState(
                 new PartitionId(new UUID(1, 1), 0),
                 this::createRegistration,
+                warmUp,
                 createState(isr, fullyUploaded, EPOCH),
                 2,
                 REMOTE_END_OFFSET);
@@ -269,12 +275,60 @@ class CommitStateTest {
         assertThat(commitState.isCandidate(commitState.findFollower(3))).isEqualTo(expectedAdmission);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1 2, true, false", "1 2, false, true", "1, true, true"})
+    void defersARestartedFollowerOnlyOnABusyShardWithTheMinimumIsr(
+            String isr, boolean busy, boolean expectedAdmission) {
+        shardBusy = busy;
+        restartThirdBroker(isr);
+        assertThat(commitState.isCandidate(commitState.findFollower(3))).isEqualTo(expectedAdmission);
+    }
+
+    @Test
+    void admitsARestartedFollowerAfterItsWarmUp() {
+        restartThirdBroker("1 2");
+        for (int tick = 0; tick < FollowerWarmUp.DURATION_TICKS; tick++) {
+            assertThat(proposeIsr(10)).isNull();
+            warmUp.onTick(List.of(createRegistration(3)));
+        }
+        assertThat(proposeIsr(10)).isEqualTo("1 2 3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, false, true", "1, 1, false, false", "3, 0, false, false", "3, 1, true, false"})
+    void admitsARestartedFollowerToOneActivePartitionThatPrefersIt(
+            int preferredId, int recordsPerTick, boolean hasOtherCanary, boolean expectedAdmission) {
+        replicas = List.of(preferredId, 2, 4 - preferredId);
+        restartThirdBroker("1 2");
+        assertThat(commitState.isCandidate(commitState.findFollower(3))).isFalse();
+        if (hasOtherCanary) {
+            warmUp.offerCanary(3, new PartitionId(new UUID(1, 1), 1));
+        }
+        for (int tick = 0; tick < 20; tick++) {
+            long syncedOffset = 10L + (long) tick * recordsPerTick;
+            Stream.of(commitState.getFollowers()).forEach(follower -> follower.setSyncedOffset(syncedOffset));
+            commitState.onTick(syncedOffset, 0);
+        }
+        assertThat(commitState.isCandidate(commitState.findFollower(3))).isEqualTo(expectedAdmission);
+    }
+
+    private void restartThirdBroker(String isr) {
+        registeredEpoch = BROKER_EPOCH - 1;
+        warmUp.onTick(List.of(createRegistration(3)));
+        registeredEpoch = BROKER_EPOCH;
+        startEpoch(isr, false);
+        if (isr.contains("2")) {
+            subscribeFollower(2, 10);
+        }
+        subscribeFollower(3, 10);
+    }
+
     private BrokerRegistration createRegistration(int brokerId) {
         Endpoint address = new Endpoint("broker-" + brokerId, 1);
         UUID id = new UUID(0, brokerId);
         return new BrokerRegistration(
                 brokerId,
-                BROKER_EPOCH,
+                registeredEpoch,
                 id,
                 id,
                 address,
@@ -289,7 +343,7 @@ class CommitStateTest {
 
     private PartitionState createState(String isr, boolean fullyUploaded, int leaderEpoch) {
         return new PartitionState(
-                List.of(1, 2, 3),
+                replicas,
                 Pattern.compile(" ").splitAsStream(isr).map(Integer::valueOf).toList(),
                 List.of(),
                 List.of(),
