@@ -95,8 +95,7 @@ final class PeerProbe implements ConnectionHandler {
         if (++connectionTicks >= (isUnreachable() ? TIMEOUT_TICKS : CONNECTION_TICKS)) {
             onClosed();
         }
-        if (tickCount++ % REQUEST_TICKS == 0
-                || (measuresRoundTrips && connection != null && requestNanos.isEmpty())) {
+        if (tickCount++ % REQUEST_TICKS == 0 || (measuresRoundTrips && connection != null && requestNanos.isEmpty())) {
             if (connection == null) {
                 connectionTicks = 0;
                 connection = network.connect(
@@ -115,7 +114,8 @@ final class PeerProbe implements ConnectionHandler {
             answered = true;
             if (!requestNanos.isEmpty()) {
                 sampleIndex = (sampleIndex + 1) % ROUND_TRIP_SAMPLE_COUNT;
-                roundTripsMs[sampleIndex] = (int) TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - requestNanos.remove());
+                roundTripsMs[sampleIndex] =
+                        (int) TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - requestNanos.remove());
             }
             peerHasSession = response.readBoolean();
             peerReachesThisBroker = response.readBoolean();

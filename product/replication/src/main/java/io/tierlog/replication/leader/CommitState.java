@@ -147,7 +147,8 @@ final class CommitState {
         return registration != null
                 && registration.status() == BrokerRegistration.Status.ACTIVE
                 && registration.brokerEpoch() == link.getBrokerEpoch()
-                && (!(registration.isDemoted() || warmUp.defersAdmission(registration, partitionId)) || needsSlowFollower());
+                && (!(registration.isDemoted() || warmUp.defersAdmission(registration, partitionId))
+                        || needsSlowFollower());
     }
 
     /** Returns whether the ISR, without its lagging members, is too small to do without brokers that are demoted or warm up. */

@@ -2,6 +2,7 @@ package io.tierlog.simulation.fault;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.PowerLossMode;
@@ -43,6 +44,7 @@ public final class FaultInjector {
     private final List<FaultKind> enabledKinds;
     private final int meanIntervalMs;
     private @Nullable Timer nextFault;
+    private boolean hasSlowBroker;
 
     /** Draws the kinds and the rate of the faults; {@code requiredKinds} are about half of all faults. */
     public FaultInjector(
@@ -134,6 +136,7 @@ public final class FaultInjector {
                         () -> node.setBlockedLoops("shard-0"::equals), () -> node.setBlockedLoops(_ -> false));
             case STALLED_DISK -> timer.applyTemporarily(node::stallWorkers, node::resumeWorkers);
             case SLOW_DISK -> increaseDiskLatency(node);
+            case SLOW_BROKER -> slowDownBroker(node);
             case ERASED_DISK -> timer.applyTemporarily(() -> diskFaults.eraseDisk(broker), broker::startBroker);
             case ROLLED_BACK_DISK -> timer.applyTemporarily(() -> diskFaults.rollBackDisk(broker), broker::startBroker);
             case DAMAGED_SEGMENT -> diskFaults.damageSegment(broker, partitionId);
@@ -188,6 +191,20 @@ public final class FaultInjector {
         timer.applyTemporarily(
                 () -> node.setWorkerLatency(Duration.ofMillis(5), Duration.ofMillis(200)),
                 () -> node.setWorkerLatency(Duration.ofNanos(20_000), Duration.ofMillis(1)));
+    }
+
+    /** Slows one broker at a time, because the controller demotes only an outlier. */
+    private void slowDownBroker(SimulatedNode node) {
+        if (hasSlowBroker) {
+            return;
+        }
+        hasSlowBroker = true;
+        Slowdown slowdown =
+                Slowdown.startSlowdown(simulation, node, cluster.chooseElement(List.of(DemotionCause.values())));
+        timer.runAfter(Duration.ofMillis(random.nextInt(3_000, 10_000)), () -> {
+            slowdown.endSlowdown();
+            hasSlowBroker = false;
+        });
     }
 
     private void injectStoreErrors(SimulatedObjectStore store) {

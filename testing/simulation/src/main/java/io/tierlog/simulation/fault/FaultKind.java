@@ -11,6 +11,8 @@ public enum FaultKind {
     BLOCKED_SHARD,
     STALLED_DISK,
     SLOW_DISK,
+    /** One broker has a {@link Slowdown} that lasts long enough for a demotion. */
+    SLOW_BROKER,
     ERASED_DISK,
     ROLLED_BACK_DISK,
     DAMAGED_SEGMENT,

@@ -22,8 +22,12 @@ final class FaultTimer {
     }
 
     void runLater(Runnable repair) {
+        runAfter(Duration.ofMillis(simulation.getRandom().nextInt(maxDurationMs)), repair);
+    }
+
+    void runAfter(Duration delay, Runnable repair) {
         pendingRepairs.add(repair);
-        simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(maxDurationMs)), () -> {
+        simulation.schedule(delay, () -> {
             if (pendingRepairs.remove(repair)) {
                 repair.run();
             }

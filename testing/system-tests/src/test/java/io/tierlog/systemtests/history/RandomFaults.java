@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Injects faults into a local cluster, one after another. A fault may start while nodes still recover from the last. */
 final class RandomFaults {
     private static final Logger LOG = LoggerFactory.getLogger(RandomFaults.class);
+    private static final int MAX_SLOWDOWN_ROUNDS = 4;
 
     /** A part of a fault. */
     interface Step {
@@ -184,17 +185,30 @@ final class RandomFaults {
         target.startNodes(nodes);
     }
 
-    /** Pauses {@code slowBroker} often enough for a demotion. The ISRs then need it again, and its restart ends the demotion. */
+    /**
+     * Pauses {@code slowBroker} repeatedly until it is demoted. The ISRs then need it again, and its restart ends the demotion.
+     * On an overloaded machine all brokers pause, so that none is an outlier.
+     */
     private void slowDownAndKill(NodeName slowBroker, NodeName otherBroker) throws Exception {
         target.waitForRecovery();
-        for (int count = 0; count < 10; count++) {
-            cluster.pauseNodes(slowBroker);
-            Thread.sleep(200);
-            cluster.resumeNodes(slowBroker);
-            Thread.sleep(300);
+        boolean demoted = false;
+        for (int round = 0; round < MAX_SLOWDOWN_ROUNDS && !demoted; round++) {
+            for (int count = 0; count < 10; count++) {
+                cluster.pauseNodes(slowBroker);
+                Thread.sleep(300);
+                cluster.resumeNodes(slowBroker);
+                Thread.sleep(200);
+            }
+            demoted = isDemoted(slowBroker);
         }
+        LOG.info("Ending the pauses of {}: demoted={}", slowBroker, demoted);
         killAndRestart(otherBroker);
         killAndRestart(slowBroker);
+    }
+
+    private boolean isDemoted(NodeName broker) throws Exception {
+        return cluster.getClients().fetchStatus().brokers().stream()
+                .anyMatch(entry -> entry.brokerId() == broker.id() && entry.demotionCause() != null);
     }
 
     private void pauseAndResume(NodeName... nodes) throws Exception {
