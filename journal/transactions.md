@@ -42,8 +42,12 @@ commit can be reported, but an aborted record that a reader has seen cannot be t
   that object was written after the lost marker. Aborting whatever is open before a gap would be wrong, since a leader may commit it afterwards, and the
   footer could not tell a commit in its segment from a marker before it. Footers now list the commits of earlier transactions, so a transaction
   that the object after a gap does not know is aborted. Staged offsets had the same hole: a later epoch's commit could include them.
-- Open: in one run of `TransactionalClientsTest`, librdkafka began a transaction 1 s after a broker was killed, and neither ended it nor failed
-  within 120 s. The coordinator aborted it on time. The client's log was not kept, so the cause is unknown; the test now prints that log.
+- `TransactionalClientsTest` failed in half of its runs, because librdkafka 2.14.1 neither ended a transaction nor failed after a broker was killed.
+  Its debug log shows a successful AddOffsetsToTxn and then no request: it waits for the cached group coordinator, whose thread it ended when that
+  broker left the metadata. That is [librdkafka's issue 5511](https://github.com/confluentinc/librdkafka/issues/5511). Listing dead brokers for longer
+  would avoid it, but would stall the admin calls that ask every broker, so it was not built. The first workaround passed a timeout to the call; among
+  14 producers and a full stop, one ignored it for 60 s. The test's application now waits on another thread and replaces the producer, and the same 14
+  producers passed five full stops.
 
 ## Speed
 

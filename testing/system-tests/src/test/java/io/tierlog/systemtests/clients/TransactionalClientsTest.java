@@ -3,11 +3,13 @@ package io.tierlog.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.CommittedReader;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stock transactional producers and Flink's exactly-once sink, while each broker in turn is killed. */
+/** Stock transactional producers and Flink's exactly-once sink, while each broker in turn is killed, and after all disks are erased. */
 @Tag("external")
 class TransactionalClientsTest {
     private static final String FLINK_TOPIC = "flink";
@@ -51,8 +53,7 @@ class TransactionalClientsTest {
         waitForProgress(jobs);
         for (NodeName broker : cluster.listNodes(NodeName.Kind.BROKER)) {
             cluster.killNodes(broker);
-            Path failureRequest = Files.createFile(directory.resolve("fail"));
-            Conditions.waitUntil("the Flink job has failed over", () -> Files.notExists(failureRequest));
+            failFlinkJob();
             waitForProgress(jobs);
             cluster.startNodes(broker);
             clients.waitForFullIsr("__consumer_offsets");
@@ -61,6 +62,11 @@ class TransactionalClientsTest {
             }
         }
         waitForProgress(jobs);
+        cluster.flushAndStop();
+        cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
+        cluster.startNodes();
+        failFlinkJob();
+        waitForProgress(jobs);
         for (Job job : jobs) {
             job.process().getOutputStream().write('\n');
             job.process().getOutputStream().flush();
@@ -68,18 +74,25 @@ class TransactionalClientsTest {
         for (Job job : jobs) {
             checkResults(job);
         }
-        assertThat(runTransactionsTool("list")).contains("java-3", "java-4", "librdkafka");
-        assertThat(runTransactionsTool("describe", "--transactional-id", "java-4"))
+        assertThat(runTransactionsTool("list").requireSuccess().stdout()).contains("java-3", "java-4", "librdkafka");
+        assertThat(runTransactionsTool("describe", "--transactional-id", "java-4")
+                        .requireSuccess()
+                        .stdout())
                 .contains("Complete");
-        // The tool fails if a leader moves between its requests.
-        Conditions.waitUntil(
-                "every partition has its preferred leader",
-                () -> cluster.getClients().fetchStatus().topics().stream()
-                        .flatMap(topic -> topic.partitions().stream())
-                        .allMatch(partition -> partition.metadata().leaderId()
-                                == partition.metadata().replicas().getFirst()));
-        assertThat(runTransactionsTool("find-hanging", "--broker-id", "1").lines())
-                .hasSize(1);
+        // The tool fails if a leader moves between its requests. Its first complete result counts.
+        Conditions.waitUntil("find-hanging has succeeded", () -> {
+            CommandResult result = runTransactionsTool("find-hanging", "--broker-id", "1");
+            if (result.exitCode() != 0) {
+                throw new IOException(result.stderr());
+            }
+            assertThat(result.stdout().lines()).hasSize(1);
+            return true;
+        });
+    }
+
+    private void failFlinkJob() throws Exception {
+        Path failureRequest = Files.createFile(directory.resolve("fail"));
+        Conditions.waitUntil("the Flink job has failed over", () -> Files.notExists(failureRequest));
     }
 
     private void checkResults(Job job) throws Exception {
@@ -161,10 +174,10 @@ class TransactionalClientsTest {
         return new Job(topic, process, errorLog, cluster.addResource(new CommittedReader(clients, topic)));
     }
 
-    private String runTransactionsTool(String... arguments) throws Exception {
+    private CommandResult runTransactionsTool(String... arguments) throws Exception {
         ProcessBuilder builder = KafkaRelease.KAFKA_4.createJavaProcess("org.apache.kafka.tools.TransactionsCommand");
         builder.command().addAll(List.of("--bootstrap-server", cluster.getBootstrapServers()));
         builder.command().addAll(List.of(arguments));
-        return Programs.runProgram(builder, "").requireSuccess().stdout();
+        return Programs.runProgram(builder, "");
     }
 }
