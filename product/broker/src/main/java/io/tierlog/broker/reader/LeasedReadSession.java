@@ -4,13 +4,16 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.access.AccessControl;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 
-/** A read session that returns no record after the reader's lease has ended, even to a fetch that began before. */
-record LeasedReadSession(ReadSession session, BooleanSupplier hasLease) implements ReadSession {
+/** A read session whose waiting fetch gets no record after the reader's lease has ended, or after users or ACLs have changed. */
+record LeasedReadSession(ReadSession session, BooleanSupplier hasLease, Supplier<AccessControl> accessControl)
+        implements ReadSession {
     /** A reader's metadata has no leader epochs, so one that the client has kept from the brokers is not checked. */
     @Override
     public void updatePartition(
@@ -24,11 +27,13 @@ record LeasedReadSession(ReadSession session, BooleanSupplier hasLease) implemen
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     public void fetchRecords(FetchOptions options, Consumer<List<PartitionRead>> callback) {
+        AccessControl initialAccess = accessControl.get();
         session.fetchRecords(
                 options,
                 reads -> callback.accept(
-                        hasLease.getAsBoolean()
+                        hasLease.getAsBoolean() && accessControl.get() == initialAccess
                                 ? reads
                                 : reads.stream()
                                         .map(LeasedReadSession::refuseRead)
@@ -41,6 +46,9 @@ record LeasedReadSession(ReadSession session, BooleanSupplier hasLease) implemen
     }
 
     private static PartitionRead refuseRead(PartitionRead read) {
+        if (!read.records().isReadable()) {
+            return read;
+        }
         read.records().release();
         return new PartitionRead(
                 read.partitionId(),

@@ -114,7 +114,8 @@ public final class ReaderShard implements ReadService, PartitionLookup {
     public ReadSession openReadSession(ReadClient client) {
         return new LeasedReadSession(
                 new ShardedReadSession(environment.clock(), environment.random(), () -> 0, loop, links, client),
-                this::hasLease);
+                this::hasLease,
+                () -> getImage().accessControl());
     }
 
     @Override
