@@ -67,6 +67,13 @@ public final class HistoryCheckCommand {
                 description = "A cluster with at least three brokers.")
         String bootstrapServers;
 
+        @Option(
+                names = "--reader-bootstrap-server",
+                paramLabel = "HOST:PORT,...",
+                description = "Readers, through which two more consumers read.")
+        @Nullable
+        String readerServers;
+
         @Option(names = "--duration-seconds", paramLabel = "N", description = "The duration of the load.")
         long durationSeconds = 90;
 
@@ -106,6 +113,7 @@ public final class HistoryCheckCommand {
             RecorderConfig config = new RecorderConfig(
                     loadClientProperties(clientConfig),
                     unauthorizedConfig == null ? null : loadClientProperties(unauthorizedConfig),
+                    readerServers,
                     namePrefix,
                     recordsPerSecond,
                     groupProtocols,

@@ -223,8 +223,7 @@ class ReaderClientsTest {
     }
 
     private void recoverLostTail(TestClients clients) throws Exception {
-        cluster.getStoreFaults()
-                .setRules(FaultRule.injectFault(Fault.SERVER_ERROR).withUriPattern("/tail/"));
+        cluster.refuseTailObjects();
         for (int index = 0; index < PARTITION_COUNT; index++) {
             clients.produceValues(new TopicPartition(TOPIC, index), List.of("lost"));
         }

@@ -13,6 +13,7 @@ import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.history.RandomFaults.FaultKind;
 import io.tierlog.systemtests.history.checker.CheckReport;
 import io.tierlog.systemtests.history.checker.HistoryChecker;
+import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.recorder.HistoryRecorder;
 import io.tierlog.systemtests.history.recorder.RecorderConfig;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ abstract class HistoryFixture {
     /** Records and checks a history under {@code defaultKinds}, and returns the report, which has no violation. */
     CheckReport checkHistory(Collection<FaultKind> defaultKinds) throws Exception {
         long seed = Long.getLong("history.seed", 1);
-        cluster.setBrokerCount(4);
+        cluster.setBrokerCount(4).setReaderCount(2);
         Map<String, String> clientProperties = new HashMap<>();
         Map<String, String> unauthorizedProperties = null;
         if (Boolean.getBoolean("history.secured")) {
@@ -59,6 +60,7 @@ abstract class HistoryFixture {
         RecorderConfig config = new RecorderConfig(
                 clientProperties,
                 unauthorizedProperties,
+                cluster.getLayout().getReaderServers(),
                 NAME_PREFIX,
                 RECORDS_PER_SECOND,
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
@@ -86,6 +88,7 @@ abstract class HistoryFixture {
                 HistoryChecker.LEADER_CHANGES,
                 HistoryChecker.REMOTE_READS,
                 HistoryChecker.FOLLOWER_READS,
+                "records read by " + Event.Role.READER_CONSUMER,
                 HistoryChecker.EXPIRED_RECORDS,
                 HistoryChecker.DELETED_RECORDS,
                 HistoryChecker.HELD_REMOVALS,

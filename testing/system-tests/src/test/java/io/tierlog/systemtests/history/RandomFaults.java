@@ -51,6 +51,7 @@ final class RandomFaults {
         ERASE_BROKER,
         ERASE_CONTROLLER,
         ROLL_BACK_BROKER,
+        KILL_READER,
         STORE_OUTAGE_AND_KILL,
         STORE_ERRORS,
         REASSIGN_AND_KILL,
@@ -140,6 +141,7 @@ final class RandomFaults {
             case ERASE_BROKER -> eraseAndRestart(broker);
             case ERASE_CONTROLLER -> eraseAndRestart(controller);
             case ROLL_BACK_BROKER -> rollBackDisk(broker);
+            case KILL_READER -> killAndRestart(shuffleNodes(Kind.READER).getFirst());
             case STORE_OUTAGE_AND_KILL -> {
                 cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
                 sleepDuringFault();

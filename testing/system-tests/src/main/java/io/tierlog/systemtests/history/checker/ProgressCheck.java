@@ -73,12 +73,15 @@ final class ProgressCheck {
                         index.finalReadStartNanos,
                         history.partition + " has no final latest offset");
             }
-            long endOffset = history.committedEnd.getValueBefore(index.finalReadStartNanos);
             for (var client : index.roles.entrySet()) {
+                long endOffset = (client.getValue() == Role.READER_CONSUMER ? history.remoteEnd : history.committedEnd)
+                        .getValueBefore(index.finalReadStartNanos);
                 Activity activity = getClientActivity(client.getKey(), partition);
                 long position = history.skipGaps(
                         Math.max(readEndOffsets.getOrDefault(activity, 0L), history.logStart.getFinalValue()));
-                if ((client.getValue() == Role.LIVE_CONSUMER || client.getValue() == Role.CONSUMER_GROUP)
+                if ((client.getValue() == Role.LIVE_CONSUMER
+                                || client.getValue() == Role.CONSUMER_GROUP
+                                || client.getValue() == Role.READER_CONSUMER)
                         && position < endOffset) {
                     report.addViolation(
                             ViolationKind.NO_PROGRESS,

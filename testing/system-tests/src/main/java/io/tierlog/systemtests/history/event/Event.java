@@ -21,6 +21,8 @@ public sealed interface Event {
         /** All members of a group read under the group's name. */
         CONSUMER_GROUP,
         SEEKING_CONSUMER,
+        /** Reads every partition through readers, which serve only what is uploaded. */
+        READER_CONSUMER,
         /** Reads every partition from its start, after the load. */
         FINAL_CONSUMER
     }

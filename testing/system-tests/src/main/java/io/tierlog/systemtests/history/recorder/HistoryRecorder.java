@@ -31,6 +31,7 @@ public final class HistoryRecorder implements AutoCloseable {
     private final String namePrefix;
     private final RecorderContext context;
     private final CompletableFuture<Map<TopicPartition, Long>> finalEndOffsets = new CompletableFuture<>();
+    private final CompletableFuture<Map<TopicPartition, Long>> finalRemoteEndOffsets = new CompletableFuture<>();
     private final ConsumerWorkloads consumerWorkloads;
     private final List<RecordingGroup> groups = new ArrayList<>();
     private final List<Thread> loadThreads = new ArrayList<>();
@@ -65,6 +66,9 @@ public final class HistoryRecorder implements AutoCloseable {
             HistoryRecorder recorder = new HistoryRecorder(config, new HistoryFile.Writer(file), partitions);
             recorder.startProducers(config.recordsPerSecond());
             recorder.startConsumers(racks);
+            if (config.readerServers() != null) {
+                recorder.startReaderConsumers(config.readerServers());
+            }
             config.groupProtocols().forEach(recorder::startGroup);
             recorder.startAdmins();
             if (config.unauthorizedProperties() != null) {
@@ -122,6 +126,9 @@ public final class HistoryRecorder implements AutoCloseable {
         context.writeEvent(new Event.FinalReadStart(context.getTimeNanos()));
         try (RecordingAdmin admin = new RecordingAdmin(context, "final-admin")) {
             finalEndOffsets.complete(queryAllOffsets(admin, QueryKind.LATEST));
+            Map<TopicPartition, Long> remoteEndOffsets = queryAllOffsets(admin, QueryKind.LATEST_TIERED);
+            remoteEndOffsets.replaceAll((_, lastOffset) -> lastOffset + 1);
+            finalRemoteEndOffsets.complete(remoteEndOffsets);
             consumerWorkloads.readAllPartitions("final", Role.FINAL_CONSUMER, Map.of());
             joinThreads(liveConsumerThreads);
             for (QueryKind kind : List.of(QueryKind.LATEST_TIERED, QueryKind.EARLIEST, QueryKind.LATEST)) {
@@ -143,6 +150,7 @@ public final class HistoryRecorder implements AutoCloseable {
     public void close() throws IOException {
         context.stopLoad();
         finalEndOffsets.complete(Map.of());
+        finalRemoteEndOffsets.complete(Map.of());
         loadThreads.forEach(Thread::interrupt);
         writer.close();
     }
@@ -185,6 +193,14 @@ public final class HistoryRecorder implements AutoCloseable {
             loadThreads.add(startThread(replay, () -> consumerWorkloads.replayRandomRanges(replay, overrides)));
             loadThreads.add(startThread(tail, () -> consumerWorkloads.readAfterAcknowledgements(tail, overrides)));
         }
+    }
+
+    private void startReaderConsumers(String readerServers) {
+        ConsumerWorkloads workloads = new ConsumerWorkloads(context, finalRemoteEndOffsets);
+        Map<String, String> overrides = Map.of("bootstrap.servers", readerServers);
+        liveConsumerThreads.add(
+                startThread("reader", () -> workloads.readAllPartitions("reader", Role.READER_CONSUMER, overrides)));
+        loadThreads.add(startThread("reader-replay", () -> workloads.replayRandomRanges("reader-replay", overrides)));
     }
 
     /** One member stays; the other leaves and joins repeatedly, so that partitions resume from commits. */
