@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Asks the leaders of one partition, stale ones too, for offsets, and checks the answers against the history. */
@@ -105,12 +106,12 @@ public final class OffsetProber {
 
     private void sendProbe() {
         long earliestOffset = history.getReportedEarliestOffset();
+        LongConsumer earliestOffsetCheck = history.createEarliestOffsetCheck(0);
         long latestOffset = history.getReportedLatestOffset();
         switch (simulation.getRandom().nextInt(5)) {
             case 0 ->
                 listOffset(
-                        ListOffsetsRequest.EARLIEST_TIMESTAMP,
-                        listed -> history.observeEarliestOffset(listed.offset(), earliestOffset));
+                        ListOffsetsRequest.EARLIEST_TIMESTAMP, listed -> earliestOffsetCheck.accept(listed.offset()));
             case 1 -> {
                 long timestamp = simulation.getRandom().nextInt(TestRecords.TIMESTAMP_RANGE);
                 listOffset(timestamp, listed -> {

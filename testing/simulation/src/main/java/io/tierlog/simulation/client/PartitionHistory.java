@@ -24,6 +24,7 @@ public final class PartitionHistory {
     private long nextRecordId;
     private long nextProducerId;
     private long reportedEarliestOffset;
+    private int earliestOffsetResetCount;
     private long reportedLatestOffset;
     private long deletableEndOffset;
     private int discontinuityCount;
@@ -144,6 +145,7 @@ public final class PartitionHistory {
     /** Forgets the earliest offsets that clients have been told, since a restore may lower them. */
     public void resetEarliestOffset() {
         reportedEarliestOffset = 0;
+        earliestOffsetResetCount++;
     }
 
     /** Returns the highest earliest offset that a client has been told. */
@@ -156,12 +158,22 @@ public final class PartitionHistory {
         return reportedLatestOffset;
     }
 
-    /** Records an earliest offset; {@code minimumOffset} is what had been reported when the request was sent. */
-    public void observeEarliestOffset(long offset, long minimumOffset) {
-        // A leader that a recovery could not reach knows nothing of the gap.
-        checkCondition(
-                offset >= minimumOffset || split, "The earliest offset decreased from %d to %d", minimumOffset, offset);
-        reportedEarliestOffset = Math.max(reportedEarliestOffset, offset);
+    /** Returns the check of the earliest offset, at least {@code requiredOffset}, in the response to a request that is sent now. */
+    public LongConsumer createEarliestOffsetCheck(long requiredOffset) {
+        long minimumOffset = Math.max(requiredOffset, reportedEarliestOffset);
+        int resetCountAtRequest = earliestOffsetResetCount;
+        return offset -> {
+            // A leader that a recovery could not reach knows nothing of the gap.
+            checkCondition(
+                    offset >= minimumOffset || split,
+                    "The earliest offset decreased from %d to %d",
+                    minimumOffset,
+                    offset);
+            // A response from before a restore can arrive after it.
+            if (resetCountAtRequest == earliestOffsetResetCount) {
+                reportedEarliestOffset = Math.max(reportedEarliestOffset, offset);
+            }
+        };
     }
 
     /** Records a latest offset; {@code minimumOffset} is what had been reported when the request was sent. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** Sends the requests of administrative commands, with random arguments and without waiting. Any of them may be refused. */
@@ -83,13 +84,11 @@ final class AdminChanges {
         PartitionId partitionId = cluster.chooseElement(workload.getPartitions());
         PartitionHistory history = checker.getHistory(partitionId);
         long offset = random.nextLong(history.getReportedLatestOffset() + 1);
-        long earliestOffset = history.getReportedEarliestOffset();
+        LongConsumer earliestOffsetCheck = history.createEarliestOffsetCheck(offset);
         history.allowDeletionBelow(offset);
         cluster.callLeader(partitionId, service -> service.deleteRecords(partitionId, -1, offset, 2_000))
                 .thenAccept(logStartOffset -> cluster.getSimulation()
-                        .schedule(
-                                Duration.ZERO,
-                                () -> history.observeEarliestOffset(logStartOffset, Math.max(offset, earliestOffset))));
+                        .schedule(Duration.ZERO, () -> earliestOffsetCheck.accept(logStartOffset)));
     }
 
     private void moveReplica(PartitionId partitionId, int brokerId, List<Integer> successorIds) {
