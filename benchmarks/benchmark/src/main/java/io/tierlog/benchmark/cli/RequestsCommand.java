@@ -43,7 +43,7 @@ final class RequestsCommand implements Callable<Integer> {
         }
         List<RequestBenchmark.Result> results = new ArrayList<>();
         try (LocalCluster cluster =
-                LocalCluster.start(checkout.resolve("tierlog").toAbsolutePath(), directory.toAbsolutePath())) {
+                LocalCluster.start(checkout.resolve("tierlog").toAbsolutePath(), directory.toAbsolutePath(), RequestBenchmark.DELETION_DELAY)) {
             System.out.printf(Locale.ROOT, ROW_FORMAT, "Request", "time ms", "write ms", "read ms", "error codes");
             new RequestBenchmark(
                             cluster.getPort(),

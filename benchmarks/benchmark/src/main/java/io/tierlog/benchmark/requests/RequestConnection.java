@@ -55,7 +55,8 @@ final class RequestConnection implements AutoCloseable {
     }
 
     static short getVersion(ApiKeys apiKey) {
-        return apiKey.latestVersion(false);
+        // Only Kafka's brokers send the later versions of AddPartitionsToTxn.
+return apiKey == ApiKeys.ADD_PARTITIONS_TO_TXN ? 3 : apiKey.latestVersion(false);
     }
 
     /** Returns a request with its size prefix and its header. */
@@ -71,7 +72,12 @@ final class RequestConnection implements AutoCloseable {
                 .array();
     }
 
-    /** Counts the error codes by the schema, because the generated parser takes cubic time for equal keys. */
+    static byte[] encodeFrame(ApiMessage request) {
+ApiKeys apiKey = ApiKeys.forId(request.apiKey());
+return encodeFrame(apiKey, MessageUtil.toByteBufferAccessor(request, getVersion(apiKey)).buffer());
+}
+
+/** Counts the error codes by the schema, because the generated parser takes cubic time for equal keys. */
     static Map<Errors, Integer> countErrors(ApiKeys apiKey, byte[] frame) {
         Map<Errors, Integer> counts = new EnumMap<>(Errors.class);
         collectErrors(apiKey.messageType.responseSchemas()[getVersion(apiKey)].read(skipHeader(apiKey, frame)), counts);
@@ -80,11 +86,9 @@ final class RequestConnection implements AutoCloseable {
 
     ApiMessage callBroker(ApiMessage request) throws IOException {
         ApiKeys apiKey = ApiKeys.forId(request.apiKey());
-        ByteBuffer body =
-                MessageUtil.toByteBufferAccessor(request, getVersion(apiKey)).buffer();
         ApiMessage response = apiKey.messageType.newResponse();
         response.read(
-                new ByteBufferAccessor(skipHeader(apiKey, exchangeFrame(encodeFrame(apiKey, body)))),
+                new ByteBufferAccessor(skipHeader(apiKey, exchangeFrame(encodeFrame(request)))),
                 getVersion(apiKey));
         return response;
     }

@@ -41,11 +41,16 @@ final class RequestEncoder {
             "types_filter",
             "components");
 
-    private final RequestShape shape;
+    /** The transactional producer that sends a request. */
+record Transaction(String transactionalId, long producerId, short producerEpoch) {}
+
+private final RequestShape shape;
     private final Map<String, Uuid> topicIds;
     private final String groupId;
+private final @Nullable Transaction transaction;
 
-    RequestEncoder(RequestShape shape, Map<String, Uuid> topicIds, String groupId) {
+    RequestEncoder(RequestShape shape, Map<String, Uuid> topicIds, String groupId, @Nullable Transaction transaction) {
+this.transaction = transaction;
         this.shape = shape;
         this.topicIds = topicIds;
         this.groupId = groupId;
@@ -109,7 +114,11 @@ final class RequestEncoder {
         if (type instanceof TaggedFields) {
             return new TreeMap<Integer, Object>();
         }
-        if (type.isNullable() && !type.toString().contains("RECORDS") && !isRequired(name)) {
+        Object transactionValue = transaction == null ? null : selectTransactionValue(transaction, name);
+if (transactionValue != null) {
+return transactionValue;
+}
+if (type.isNullable() && !type.toString().contains("RECORDS") && !isRequired(name)) {
             return null;
         }
         String fixedName = shape.apiKey() == ApiKeys.CREATE_TOPICS ? "new" : WIDE_TOPIC;
@@ -132,7 +141,17 @@ final class RequestEncoder {
         };
     }
 
-    private boolean isRequired(String name) {
+    private static @Nullable Object selectTransactionValue(Transaction transaction, String name) {
+return switch (name.replace("v3_and_below_", "")) {
+case "transactional_id" -> transaction.transactionalId();
+case "producer_id" -> transaction.producerId();
+case "producer_epoch" -> transaction.producerEpoch();
+case "records" -> MemoryRecords.withTransactionalRecords(Compression.NONE, transaction.producerId(), transaction.producerEpoch(), 0, new SimpleRecord(new byte[RECORD_BYTES]));
+default -> null;
+};
+}
+
+private boolean isRequired(String name) {
         return Set.of("value", "entity_name").contains(name)
                 || (name.equals("resource_name_filter") && !shape.path().isEmpty());
     }
@@ -153,7 +172,7 @@ final class RequestEncoder {
             case "index", "partition", "partition_index", "partitions", "partition_indexes" -> Math.max(0, keyIndex);
             case "timeout_ms", "session_timeout_ms", "rebalance_timeout_ms" -> TIMEOUT_MS;
             case "max_bytes", "partition_max_bytes", "response_partition_limit" -> Integer.MAX_VALUE;
-            case "current_leader_epoch", "last_fetched_epoch", "generation_id_or_member_epoch", "replica_id" -> -1;
+            case "current_leader_epoch", "last_fetched_epoch", "generation_id", "generation_id_or_member_epoch", "replica_id" -> -1;
             case "broker_ids", "replicas" -> 1;
             case "num_partitions" -> shape.path().contains("assignments") ? -1 : 1;
             case "iterations" -> 4096;
