@@ -64,7 +64,7 @@ public final class BucketCheck {
                 checkMultipartCompletion(readable);
             }
         });
-        // A CreateMultipartUpload whose response was lost leaves an upload whose id only a listing shows.
+        // A failed step leaves its upload, and after a lost response only a listing shows the id.
         store.listMultipartUploads(key)
                 .thenCompose(uploads -> CompletableFuture.allOf(
                         uploads.stream().map(store::abortMultipartUpload).toArray(CompletableFuture<?>[]::new)))
@@ -97,15 +97,15 @@ public final class BucketCheck {
                 MULTIPART_FEATURE,
                 "s3:PutObject",
                 () -> store.uploadPart(upload, 1, ByteBuffer.wrap(CONTENT)).join());
-        Set<MultipartUpload> uploads = new LinkedHashSet<>(List.of(upload));
+        
         runStep(
                 MULTIPART_FEATURE,
                 "s3:ListBucketMultipartUploads",
-                () -> uploads.addAll(store.listMultipartUploads(key).join()));
+                () -> store.listMultipartUploads(key).join());
         runStep(
                 MULTIPART_FEATURE,
                 "s3:AbortMultipartUpload",
-                () -> uploads.forEach(open -> store.abortMultipartUpload(open).join()));
+                () -> store.abortMultipartUpload(upload).join());
         return partAccepted;
     }
 
@@ -113,14 +113,7 @@ public final class BucketCheck {
     private void checkMultipartCompletion(boolean readable) {
         ByteBuffer content = ByteBuffer.wrap(CONTENT, 1, CONTENT.length - 1);
         MultipartUpload upload = store.createMultipartUpload(key).join();
-        try {
-            store.completeMultipartUpload(
-                            upload, List.of(store.uploadPart(upload, 1, content).join()))
-                    .join();
-        } catch (CompletionException failure) {
-            store.abortMultipartUpload(upload).handle((_, _) -> upload).join();
-            throw failure;
-        }
+        store.completeMultipartUpload(upload, List.of(store.uploadPart(upload, 1, content).join())).join();
         if (readable && !ByteBuffer.wrap(store.getObject(key).join()).equals(content)) {
             problems.add(new Problem(
                     Severity.ERROR,

@@ -1,5 +1,7 @@
 package io.tierlog.metadata.codec;
 
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -42,7 +44,23 @@ public final class MetadataCodec {
             @Nullable PartitionCopies copies,
             @Nullable TailStream tailStream) {}
 
-    private MetadataCodec() {}
+    /** Smile's end marker yields no token, on which Jackson's deserializers can loop forever inside a value. */
+private static final class CompleteValueParser extends JsonParserDelegate {
+CompleteValueParser(JsonParser parser) {
+super(parser);
+}
+
+@Override
+public @Nullable JsonToken nextToken() throws IOException {
+JsonToken token = delegate.nextToken();
+if (token == null && !delegate.getParsingContext().inRoot()) {
+throw new IOException("the value is incomplete");
+}
+return token;
+}
+}
+
+private MetadataCodec() {}
 
     public static byte[] encodeSnapshot(MetadataImage image) {
         return encodeValue(Snapshot.fromImage(image));
@@ -98,22 +116,11 @@ public final class MetadataCodec {
         }
     }
 
-    /** Jackson loops forever on an unknown field that contains Smile's end marker. */
-    private static void requireCompleteValue(byte[] payload) throws IOException {
-        try (JsonParser parser = MAPPER.createParser(payload)) {
-            do {
-                if (parser.nextToken() == null) {
-                    throw new IOException("the value is incomplete");
-                }
-            } while (!parser.getParsingContext().inRoot());
-        }
-    }
+    
 
     public static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        try {
-            byte[] payload = FORMAT.decode(bytes, type.getSimpleName()).payload();
-            requireCompleteValue(payload);
-            T value = MAPPER.readValue(payload, type);
+        try (JsonParser parser = new CompleteValueParser(MAPPER.createParser(FORMAT.decode(bytes, type.getSimpleName()).payload()))) {
+T value = MAPPER.readValue(parser, type);
             if (value == null) {
                 throw new IOException("the value is null");
             }

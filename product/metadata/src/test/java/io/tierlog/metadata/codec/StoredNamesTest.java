@@ -1,5 +1,10 @@
 package io.tierlog.metadata.codec;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.tierlog.common.format.BlobFormat;
+import org.junit.jupiter.api.Timeout;
+import java.util.Arrays;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -43,7 +48,11 @@ class StoredNamesTest {
             @AddedField @Nullable UUID id,
             @AddedField @Nullable Long limit) {}
 
-    record ExtendedWithoutDefault(int count, String name) {}
+    record Nested(Extended first, List<Extended> others) {}
+
+record AllOptional(@AddedField int count, @AddedField long size) {}
+
+record ExtendedWithoutDefault(int count, String name) {}
 
     static List<Path> listReleases() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("src/test/resources/stored-names"))) {
@@ -86,7 +95,22 @@ class StoredNamesTest {
     }
 
     @Test
-    void refusesAMissingFieldWithoutADefault() {
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+void finishesDecodingWithAnEndMarkerAtAnyIndex() throws IOException {
+BlobFormat format = new BlobFormat("Metadata", 0x544C4D44, 2);
+Extended value = new Extended(7, 1, true, List.of("a"), new TreeMap<>(Map.of(1, 2L)), null, 5L);
+byte[] payload = format.decode(MetadataCodec.encodeValue(new Nested(value, List.of(value))), "value").payload();
+
+for (int index = 0; index < payload.length; index++) {
+byte[] damaged = payload.clone();
+damaged[index] = (byte) 0xFF;
+for (Class<?> type : List.of(Nested.class, Original.class, Extended.class, AllOptional.class)) {
+assertThat(Optional.ofNullable(catchThrowable(() -> MetadataCodec.decodeValue(format.encode(damaged), type))).stream()).allMatch(failure -> failure instanceof IllegalArgumentException);
+}
+}
+}
+
+@Test void refusesAMissingFieldWithoutADefault() {
         byte[] encoded = MetadataCodec.encodeValue(new Original(7));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> MetadataCodec.decodeValue(encoded, ExtendedWithoutDefault.class))
