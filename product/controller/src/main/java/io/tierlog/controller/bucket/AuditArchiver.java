@@ -1,5 +1,7 @@
 package io.tierlog.controller.bucket;
 
+import org.jspecify.annotations.Nullable;
+import io.tierlog.common.io.Timer;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Worker;
@@ -32,6 +34,9 @@ final class AuditArchiver {
     private final Backoff backoff;
     private boolean running;
 
+/** Runs after a small object. A full one does not wait for it, or a burst of changes would reach the limit of the image. */
+private @Nullable Timer smallObjectDelay;
+
     AuditArchiver(
             EventLoop loop,
             Worker worker,
@@ -54,7 +59,7 @@ final class AuditArchiver {
                 LOG.info("Audit: {}", audited.action().formatText());
             }
         }
-        if (!running && host.getImage().auditLog().events().size() >= MIN_EVENTS_PER_OBJECT) {
+        if (!running && host.getImage().auditLog().events().size() >= (smallObjectDelay == null ? MIN_EVENTS_PER_OBJECT : MAX_EVENTS_PER_OBJECT)) {
             running = true;
             generationCheck.checkGeneration(_ -> writeObject(), this::handleFailure);
         }
@@ -74,18 +79,20 @@ final class AuditArchiver {
                 _ -> host.proposeDecision(
                         entry -> entry.confirmAuditObject(
                                 object.events().getLast().sequence() + 1),
-                        () -> pauseArchiving(
-                                object.events().size() < MAX_EVENTS_PER_OBJECT ? MIN_INTERVAL : Duration.ZERO)),
+                        () -> finishObject(object)),
                 this::handleFailure);
     }
 
-    private void handleFailure(Throwable error) {
-        LOG.warn("Cannot move the audit log to the bucket; retrying: {}", error.toString());
-        pauseArchiving(backoff.computeNextDelay());
-    }
+    private void finishObject(AuditObject object) {
+running = false;
+if (object.events().size() < MAX_EVENTS_PER_OBJECT && smallObjectDelay == null) {
+smallObjectDelay = loop.schedule(MIN_INTERVAL, () -> smallObjectDelay = null);
+}
+}
 
-    /** The next entry after {@code delay}, at the latest that of the cluster time, starts the next object. */
-    private void pauseArchiving(Duration delay) {
-        loop.schedule(delay, () -> running = false);
-    }
+private void handleFailure(Throwable error) {
+        LOG.warn("Cannot move the audit log to the bucket; retrying: {}", error.toString());
+        // The next entry after the delay, at the latest that of the cluster time, starts the next object.
+loop.schedule(backoff.computeNextDelay(), () -> running = false);
+}
 }
