@@ -41,6 +41,7 @@ final class Shard implements PartitionLookup {
     private static final int OPENED_REPLICAS_PER_INTERVAL = 256;
 
     private static final Duration OPEN_INTERVAL = Duration.ofMillis(10);
+private static final int MAX_UNDEFERRED_PARTITION_COUNT = 4096;
 
     private final int index;
     private final int shardCount;
@@ -57,8 +58,11 @@ final class Shard implements PartitionLookup {
     private final TransactionRouter transactionRouter;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
 
-    /** New partitions whose replicas are opened in intervals, or by their first request. Opening thousands would stall the shard. */
-    private final SequencedSet<PartitionId> unopenedPartitions = new LinkedHashSet<>();
+    /**
+ * The partitions that are applied in intervals, or by their next request, because thousands at once would stall the shard:
+ * new ones, and the unchanged ones of a large topic that has new settings or has been deleted.
+ */
+    private final SequencedSet<PartitionId> deferredPartitions = new LinkedHashSet<>();
 
     private int openedInIntervalCount;
     private @Nullable MetadataImage image;
@@ -157,11 +161,8 @@ final class Shard implements PartitionLookup {
 
     /** Returns the local replica of a partition, and otherwise throws the error that a client should get. */
     Replica getReplica(PartitionId partitionId) {
-        Replica replica = replicas.get(partitionId);
-        if (replica == null && unopenedPartitions.remove(partitionId)) {
-            applyPartition(partitionId);
-            replica = replicas.get(partitionId);
-        }
+        if (!deferredPartitions.isEmpty() && deferredPartitions.remove(partitionId)) { applyPartition(partitionId); }
+Replica replica = replicas.get(partitionId);
         if (replica != null) {
             return replica;
         }
@@ -222,7 +223,8 @@ final class Shard implements PartitionLookup {
         }
     }
 
-    private void applyTopic(@Nullable Topic previousTopic, Topic topic, boolean isFirstImage) {
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
+private void applyTopic(@Nullable Topic previousTopic, Topic topic, boolean isFirstImage) {
         int previousCount =
                 previousTopic == null ? 0 : previousTopic.partitions().size();
         List<Partition> previousPartitions =
@@ -233,28 +235,27 @@ final class Shard implements PartitionLookup {
             if (partitionId.getShardIndex(shardCount) != index) {
                 continue;
             }
-            if (!isFirstImage
-                    && partitionIndex >= previousCount
-                    && partition.state().replicas().contains(brokerId)) {
-                unopenedPartitions.add(partitionId);
+            boolean isUnchangedInLargeTopic = previousTopic != null && previousCount > MAX_UNDEFERRED_PARTITION_COUNT && partitionIndex < previousCount && previousTopic.partitions().get(partitionIndex) == partition;
+if (!isFirstImage && (partitionIndex >= previousCount || isUnchangedInLargeTopic) && partition.state().replicas().contains(brokerId)) {
+                deferredPartitions.add(partitionId);
             } else {
-                unopenedPartitions.remove(partitionId);
+                deferredPartitions.remove(partitionId);
                 applyPartition(partitionId);
             }
         }
-        openNewReplicas();
+        applyDeferredPartitions();
     }
 
-    private void openNewReplicas() {
-        while (!unopenedPartitions.isEmpty()
+    private void applyDeferredPartitions() {
+        while (!deferredPartitions.isEmpty()
                 && openedInIntervalCount < Math.ceilDiv(OPENED_REPLICAS_PER_INTERVAL, shardCount)) {
             if (openedInIntervalCount++ == 0) {
                 loop.schedule(OPEN_INTERVAL, () -> {
                     openedInIntervalCount = 0;
-                    openNewReplicas();
+                    applyDeferredPartitions();
                 });
             }
-            applyPartition(unopenedPartitions.removeFirst());
+            applyPartition(deferredPartitions.removeFirst());
         }
     }
 

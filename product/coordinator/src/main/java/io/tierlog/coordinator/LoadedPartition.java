@@ -191,7 +191,6 @@ final class LoadedPartition {
 
     void onImageChanged() {
         if (checkpointer != null) {
-            table.removeOffsetsOfDeletedTopics();
             checkpointer.deleteObsoleteRecords();
         }
     }
@@ -234,7 +233,8 @@ final class LoadedPartition {
 
     private void runMaintenance() {
         maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());
-        table.deleteExpiredGroups();
+        table.removeOffsetsOfDeletedTopics();
+table.deleteExpiredGroups();
         groups.transactions().expireIds();
         onImageChanged();
     }

@@ -56,7 +56,7 @@ final class RequestCosts {
         };
     }
 
-    /** Returns whether the work for a small request can grow with the topics, groups, users or ACLs of the cluster. */
+    /** Returns whether the work for a small request can grow with the topics, groups, transactions, users or ACLs of the cluster. */
     static boolean scansCluster(AbstractRequest request, MetadataImage image) {
         return switch (request.apiKey()) {
             case DESCRIBE_ACLS,
@@ -66,7 +66,7 @@ final class RequestCosts {
                     LIST_GROUPS,
                     DESCRIBE_GROUPS,
                     CONSUMER_GROUP_DESCRIBE,
-                    DESCRIBE_LOG_DIRS,
+                    LIST_TRANSACTIONS, DESCRIBE_TRANSACTIONS, DESCRIBE_LOG_DIRS,
                     DESCRIBE_CONFIGS,
                     DESCRIBE_TOPIC_PARTITIONS,
                     ELECT_LEADERS,

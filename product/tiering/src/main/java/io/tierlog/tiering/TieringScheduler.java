@@ -1,5 +1,6 @@
 package io.tierlog.tiering;
 
+import io.tierlog.common.io.Slices;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Clock;
@@ -59,6 +60,7 @@ final class TieringScheduler implements ShardTiering {
     private MetadataImage image = MetadataImage.EMPTY;
     private boolean evaluationQueued;
     private boolean evaluationScheduled;
+private boolean sliceScheduled;
 
     TieringScheduler(
             Clock clock,
@@ -181,10 +183,18 @@ final class TieringScheduler implements ShardTiering {
     }
 
     private void evaluateChangedReplicas() {
-        List<ScheduledPartitionTiering> evaluatedReplicas = List.copyOf(changedReplicas);
-        changedReplicas.clear();
-        evaluatedReplicas.forEach(replicasWithLogChange::remove);
-        evaluatedReplicas.forEach(ScheduledPartitionTiering::evaluateState);
+        List<ScheduledPartitionTiering> evaluatedReplicas = changedReplicas.stream().limit(Slices.SLICE_LENGTH).toList();
+evaluatedReplicas.forEach(changedReplicas::remove);
+evaluatedReplicas.forEach(replicasWithLogChange::remove);
+boolean hasFurtherSlice = !changedReplicas.isEmpty();
+evaluatedReplicas.forEach(ScheduledPartitionTiering::evaluateState);
+if (hasFurtherSlice && !sliceScheduled) {
+sliceScheduled = true;
+loop.schedule(0, () -> {
+sliceScheduled = false;
+evaluateChangedReplicas();
+});
+}
         evictEarly();
         diskMonitor.updatePressure();
     }

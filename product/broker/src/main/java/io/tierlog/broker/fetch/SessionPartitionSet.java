@@ -1,5 +1,6 @@
 package io.tierlog.broker.fetch;
 
+import io.tierlog.common.io.Slices;
 import io.tierlog.broker.partition.PartitionLookup;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -23,10 +24,11 @@ final class SessionPartitionSet {
     private final Runnable changeListener;
     private final Map<PartitionId, PartitionFetcher> fetchers = new HashMap<>();
     private final ArrayDeque<PartitionFetcher> changedFetchers = new ArrayDeque<>();
-    /** Whether the session is notified of the next change, which happens at most once between two rounds. */
+    /** Whether the session is notified of the next change, which happens at most once between two rounds or slices. */
     private boolean wakeupRequested;
 
     private int roundPartitionCount;
+private boolean closed;
 
     SessionPartitionSet(
             PartitionLookup partitions,
@@ -53,22 +55,30 @@ final class SessionPartitionSet {
     }
 
     /** Applies {@code updates} and examines the changed partitions. Those that got records go last in the next round. */
-    void runRound(List<Update> updates, ShardFetchResult result) {
-        wakeupRequested = false;
-        updates.forEach(this::applyUpdate);
+    void runRound(List<Update> updates, ShardFetchResult result, Runnable onCompleted) {
+wakeupRequested = false;
+Slices.visitElements(loop, updates, this::applyUpdate, () -> evaluateChanges(result, onCompleted));
+}
+
+private void evaluateChanges(ShardFetchResult result, Runnable onCompleted) {
+List<PartitionFetcher> roundFetchers = new ArrayList<>(changedFetchers);
+changedFetchers.clear();
         List<PartitionFetcher> servedFetchers = new ArrayList<>();
-        roundPartitionCount = changedFetchers.size();
-        for (int remaining = roundPartitionCount; remaining > 0; remaining--) {
-            PartitionFetcher fetcher = changedFetchers.removeFirst();
+        roundPartitionCount = roundFetchers.size();
+Slices.visitElements(loop, roundFetchers, fetcher -> {
+wakeupRequested = false;
             long previousBytes = result.getRecordBytes();
             if (fetcher.evaluatePartition(result)) {
                 (result.takesRecords() && result.getRecordBytes() > previousBytes ? servedFetchers : changedFetchers)
-                        .add(fetcher);
-            }
-        }
-        changedFetchers.addAll(servedFetchers);
-        wakeupRequested = true;
-    }
+                        .add(fetcher); }
+// A partition can change again between two slices.
+wakeupRequested = true;
+}, () -> {
+changedFetchers.addAll(servedFetchers);
+wakeupRequested = true;
+onCompleted.run();
+});
+}
 
     void queueFetcher(PartitionFetcher fetcher) {
         changedFetchers.add(fetcher);
@@ -82,6 +92,7 @@ final class SessionPartitionSet {
     }
 
     void closePartitions() {
+closed = true;
         wakeupRequested = false;
         fetchers.values().forEach(PartitionFetcher::closeFetcher);
         fetchers.clear();
@@ -90,7 +101,7 @@ final class SessionPartitionSet {
 
     private void applyUpdate(Update update) {
         PartitionFetcher.Position position = update.position();
-        if (position != null) {
+        if (position != null && !closed) {
             fetchers.computeIfAbsent(
                             update.partitionId(),
                             id -> new PartitionFetcher(this, partitions, loop, buffers, coldReads, id, position))

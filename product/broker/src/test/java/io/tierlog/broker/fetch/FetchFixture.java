@@ -28,7 +28,7 @@ abstract class FetchFixture implements PartitionLookup {
     final List<FakePartition> partitions =
             IntStream.range(0, 16).mapToObj(FakePartition::new).toList();
     final FakePartition partition = partitions.getFirst();
-    private final EventLoop loop = environment.threads().createEventLoop("shard-0");
+    final EventLoop loop = environment.threads().createEventLoop("shard-0");
     private final List<ShardLink<ShardReads>> links =
             List.of(startShard(loop), startShard(environment.threads().createEventLoop("shard-1")));
     private int sessionCount;

@@ -9,7 +9,7 @@ public final class Slices {
 
     private Slices() {}
 
-    /** Visits {@code elements} in order and then runs {@code onVisited}; within this call if they fit into one slice. */
+    /** Visits {@code elements} in order and then runs {@code onVisited}; within this call if they fit into one slice. Called on {@code loop}. */
     public static <T> void visitElements(EventLoop loop, List<T> elements, Consumer<T> visitor, Runnable onVisited) {
         if (elements.size() <= SLICE_LENGTH) {
             elements.forEach(visitor);
@@ -22,7 +22,8 @@ public final class Slices {
     private static <T> void visitSlice(
             EventLoop loop, List<T> elements, int startIndex, Consumer<T> visitor, Runnable onVisited) {
         int endIndex = Math.min(elements.size(), startIndex + SLICE_LENGTH);
-        loop.execute(() -> {
+        // Netty runs 64 submitted tasks before it checks the time, but starts a timer only after the next poll.
+loop.schedule(0, () -> {
             if (startIndex == endIndex) {
                 onVisited.run();
             } else {

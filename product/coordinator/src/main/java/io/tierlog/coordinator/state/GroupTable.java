@@ -44,8 +44,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
     private final Set<UUID> committedTopicIds = new HashSet<>();
 
     private final SortedMap<String, Group> groups = new TreeMap<>();
-    private @Nullable Map<String, UUID> knownTopicIds;
-    private int knownTopicCount;
+    
 
     public GroupTable(
             GroupConfig config,
@@ -89,17 +88,13 @@ public final class GroupTable implements GroupCheckpointer.Source {
         groups.values().forEach(group -> group.getMembership().resumeMembers());
     }
 
-    /** Needs no record: a topic id is never reused, and the next load removes the same offsets. */
-    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
+    /**
+ * Only frees memory: a topic id is never reused, so no request sees these offsets. It needs no record, because the next load
+ * removes the same ones.
+ */
     public void removeOffsetsOfDeletedTopics() {
         MetadataImage image = imageSupplier.get();
-        if (knownTopicIds == image.topicIdsByName()
-                && knownTopicCount == image.topics().size()) {
-            return;
-        }
-        knownTopicIds = image.topicIdsByName();
-        // A deleted topic keeps its offsets until the purge, which changes only this count.
-        knownTopicCount = image.topics().size();
+        // A deleted topic keeps its offsets until the purge.
         Set<UUID> deletedTopicIds = committedTopicIds.stream()
                 .filter(topicId -> image.getTopic(topicId) == null)
                 .collect(Collectors.toSet());

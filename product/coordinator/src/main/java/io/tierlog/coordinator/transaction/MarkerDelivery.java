@@ -1,5 +1,8 @@
 package io.tierlog.coordinator.transaction;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Iterator;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -20,6 +23,11 @@ import java.util.random.RandomGenerator;
 final class MarkerDelivery {
     private static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
+/** The writes of other clients queue behind at most this many markers of one transaction. */
+private static final int BATCH_SIZE = 512;
+
+private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(100);
+
     private final TransactionHost host;
     private final StateLog log;
     private final RandomGenerator random;
@@ -36,15 +44,30 @@ final class MarkerDelivery {
 
     /** Starts the delivery of {@code decision}, which has been written, as soon as it is durable. */
     void deliverDecision(TransactionalId id, TransactionalId.Decision decision) {
-        repeatUntilSuccess(() -> log.awaitCommit(decision.outcome().remoteAck()), createBackoff(), () -> {
-            for (PartitionId participant : List.copyOf(decision.pendingParticipants())) {
-                repeatUntilSuccess(
-                        () -> sendMarker(participant, decision.outcome()),
-                        createBackoff(),
-                        () -> confirmMarker(id, decision, participant));
-            }
-        });
-    }
+        repeatUntilSuccess(() -> log.awaitCommit(decision.outcome().remoteAck()), createBackoff(), () -> sendBatch(id, decision, List.copyOf(decision.pendingParticipants()).iterator()));
+}
+
+/** Sends the next markers. Further ones follow when these are confirmed, or after {@link #MAX_BATCH_WAIT}. */
+private void sendBatch(TransactionalId id, TransactionalId.Decision decision, Iterator<PartitionId> participants) {
+CompletableFuture<Void> batchEnd = new CompletableFuture<>();
+Set<PartitionId> unconfirmed = new HashSet<>();
+while (participants.hasNext() && unconfirmed.size() < BATCH_SIZE) {
+PartitionId participant = participants.next();
+unconfirmed.add(participant);
+repeatUntilSuccess(() -> sendMarker(participant, decision.outcome()), createBackoff(), () -> {
+confirmMarker(id, decision, participant);
+unconfirmed.remove(participant);
+if (unconfirmed.isEmpty()) {
+batchEnd.complete(null);
+}
+});
+}
+if (participants.hasNext()) {
+EventLoop loop = host.getEventLoop();
+loop.schedule(MAX_BATCH_WAIT, () -> batchEnd.complete(null));
+loop.handleCompletion(batchEnd, _ -> log.runTask(() -> sendBatch(id, decision, participants)), _ -> {});
+}
+}
 
     /** Completes when a decision of {@code id} has been delivered, or after {@link #MAX_WAIT}. */
     CompletableFuture<Void> awaitDelivery(TransactionalId id) {

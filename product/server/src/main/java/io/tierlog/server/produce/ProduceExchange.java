@@ -189,11 +189,8 @@ public final class ProduceExchange extends Exchange {
         unstartedCount = appends.size() - nextPosition + 1;
         CompletableFuture<Boolean> completion = new CompletableFuture<>();
         sliceCompletion = completion;
-        if (pendingCount == unstartedCount) {
-            completion.complete(true);
-        } else {
-            metadata.getEventLoop().schedule(MAX_SLICE_WAIT, () -> completion.complete(false));
-        }
+        // Even a slice that has been refused completely lets the loop poll its sockets.
+metadata.getEventLoop().schedule(pendingCount == unstartedCount ? Duration.ZERO : MAX_SLICE_WAIT, () -> completion.complete(false));
         return completion;
     }
 

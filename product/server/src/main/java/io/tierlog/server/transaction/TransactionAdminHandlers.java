@@ -70,7 +70,8 @@ public final class TransactionAdminHandlers {
             collector.addOperation(
                     () -> {
                         context.getPermissions().requireTransactionalId(transactionalId, AclOperation.DESCRIBE);
-                        return transactions.describeTransaction(transactionalId);
+                        // The description of many partitions must not run on the coordinator's shard.
+return transactions.describeTransaction(transactionalId).thenApplyAsync(summary -> summary, context.loop());
                     },
                     summary -> fillDescription(context.getPermissions(), summary, result),
                     (code, _) -> result.setErrorCode(code));
