@@ -61,5 +61,5 @@ Not built: slow frames on the heap (G1 would copy them or give each 1 MB frame t
 There is no minimum rate. Authenticated clients that send a sixteenth of a large frame and then a byte every few seconds can fill the ordered pool. Fast clients and small
 requests continue then, but other slow frames wait.
 
-The first 4 KiB of a frame, and with TLS one record of 16 KiB, are read without a reservation, because a small request must never wait. Their sum is bounded only by the
-connection limit: about 1 GiB if all 49,152 TLS connections are inside a record at once, which exceeds the reserve.
+The first 4 KiB of a frame, and with TLS one record of 16 KiB, are read without a reservation, because a small request must never wait. Each open connection therefore
+takes that much from the ordered pool; see [limits](limits.md#what-the-tests-found).

@@ -84,7 +84,8 @@ public final class Broker {
                         config.externalAddress(),
                         config.replicationAddress(),
                         config.rack(),
-                        config.shardCount()),
+                        config.shardCount(),
+                        config.heapBytes()),
                 this::distributeImage,
                 this::distributeAssignments);
         this.bucket = new IdentifiedBucket(objectStore, environment.fatalErrorHandler());

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replicationListenAddress where the replication listener binds; {@code replicationAddress} is what peers use
  * @param fetchBufferBytes the memory of the broker for the records of fetch responses
+ * @param heapBytes the heap of the process, which limits the metadata of the cluster; 0 sets no limit
  */
 public record BrokerConfig(
         int brokerId,
@@ -31,7 +32,8 @@ public record BrokerConfig(
         StorageConfig storage,
         TieringConfig tiering,
 
-        long fetchBufferBytes) {
+        long fetchBufferBytes,
+        long heapBytes) {
 
     /** Returns the production settings for {@code node} within the shares of {@code budget}. */
     public static BrokerConfig fromNodeConfig(NodeConfig node, ProcessBudget budget) {
@@ -59,6 +61,7 @@ public record BrokerConfig(
                                 node.scrub().bytesPerSecond(), node.scrub().interval())),
 
                 // The listener has the remaining quarter, for the encoded fields of unwritten responses.
-                budget.direct().fetchBytes() * 3 / 4);
+                budget.direct().fetchBytes() * 3 / 4,
+                budget.heap().getTotalBytes());
     }
 }

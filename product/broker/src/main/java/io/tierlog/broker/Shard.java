@@ -41,7 +41,7 @@ final class Shard implements PartitionLookup {
     private static final int OPENED_REPLICAS_PER_INTERVAL = 256;
 
     private static final Duration OPEN_INTERVAL = Duration.ofMillis(10);
-private static final int MAX_UNDEFERRED_PARTITION_COUNT = 4096;
+    private static final int MAX_UNDEFERRED_PARTITION_COUNT = 4096;
 
     private final int index;
     private final int shardCount;
@@ -59,9 +59,9 @@ private static final int MAX_UNDEFERRED_PARTITION_COUNT = 4096;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
 
     /**
- * The partitions that are applied in intervals, or by their next request, because thousands at once would stall the shard:
- * new ones, and the unchanged ones of a large topic that has new settings or has been deleted.
- */
+     * The partitions that are applied in intervals, or by their next request, because thousands at once would stall the shard:
+     * new ones, and the unchanged ones of a large topic that has new settings or has been deleted.
+     */
     private final SequencedSet<PartitionId> deferredPartitions = new LinkedHashSet<>();
 
     private int openedInIntervalCount;
@@ -161,8 +161,10 @@ private static final int MAX_UNDEFERRED_PARTITION_COUNT = 4096;
 
     /** Returns the local replica of a partition, and otherwise throws the error that a client should get. */
     Replica getReplica(PartitionId partitionId) {
-        if (!deferredPartitions.isEmpty() && deferredPartitions.remove(partitionId)) { applyPartition(partitionId); }
-Replica replica = replicas.get(partitionId);
+        if (!deferredPartitions.isEmpty() && deferredPartitions.remove(partitionId)) {
+            applyPartition(partitionId);
+        }
+        Replica replica = replicas.get(partitionId);
         if (replica != null) {
             return replica;
         }
@@ -224,7 +226,7 @@ Replica replica = replicas.get(partitionId);
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
-private void applyTopic(@Nullable Topic previousTopic, Topic topic, boolean isFirstImage) {
+    private void applyTopic(@Nullable Topic previousTopic, Topic topic, boolean isFirstImage) {
         int previousCount =
                 previousTopic == null ? 0 : previousTopic.partitions().size();
         List<Partition> previousPartitions =
@@ -235,8 +237,13 @@ private void applyTopic(@Nullable Topic previousTopic, Topic topic, boolean isFi
             if (partitionId.getShardIndex(shardCount) != index) {
                 continue;
             }
-            boolean isUnchangedInLargeTopic = previousTopic != null && previousCount > MAX_UNDEFERRED_PARTITION_COUNT && partitionIndex < previousCount && previousTopic.partitions().get(partitionIndex) == partition;
-if (!isFirstImage && (partitionIndex >= previousCount || isUnchangedInLargeTopic) && partition.state().replicas().contains(brokerId)) {
+            boolean isUnchangedInLargeTopic = previousTopic != null
+                    && previousCount > MAX_UNDEFERRED_PARTITION_COUNT
+                    && partitionIndex < previousCount
+                    && previousTopic.partitions().get(partitionIndex) == partition;
+            if (!isFirstImage
+                    && (partitionIndex >= previousCount || isUnchangedInLargeTopic)
+                    && partition.state().replicas().contains(brokerId)) {
                 deferredPartitions.add(partitionId);
             } else {
                 deferredPartitions.remove(partitionId);

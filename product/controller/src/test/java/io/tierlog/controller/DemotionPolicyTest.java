@@ -39,7 +39,8 @@ class DemotionPolicyTest {
                             1,
                             BrokerRegistration.Status.ACTIVE,
                             false,
-                            null));
+                            null,
+                            0));
         }
     }
 

@@ -234,7 +234,7 @@ final class LoadedPartition {
     private void runMaintenance() {
         maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());
         table.removeOffsetsOfDeletedTopics();
-table.deleteExpiredGroups();
+        table.deleteExpiredGroups();
         groups.transactions().expireIds();
         onImageChanged();
     }

@@ -6,6 +6,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.RequestOrigin;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -150,6 +152,27 @@ class ConsumerProtocolTest {
         assertThat(member.exchangeHeartbeat().owned).hasSize(9);
         reconcileMembers(List.of(member));
         assertThat(member.owned).hasSize(12);
+    }
+
+    /** The parameter is the memory for groups of a broker with 1 GiB and with 4 GiB. */
+    @ParameterizedTest
+    @ValueSource(longs = {48 << 20, 192 << 20})
+    void limitsMembersOfGroupAcrossFailover(long maxStateBytes) {
+        FakeBroker large = new FakeBroker(1, CoordinatorConfig.createDefault(Duration.ofDays(400), maxStateBytes));
+        List<CompletableFuture<ConsumerGroupHeartbeatResponseData>> joins = Stream.generate(
+                        () -> large.coordinator.handleConsumerHeartbeat(ORIGIN, new Member(null).createRequest()))
+                .limit(5001)
+                .toList();
+
+        assertThat(joins.subList(0, 5000)).allMatch(join -> large.await(join).errorCode() == 0);
+        assertThat(large.awaitRefusal(joins.getLast())).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+        large.failOver();
+        assertThat(large.await(large.coordinator.describeConsumerGroup(GROUP_ID))
+                        .members())
+                .hasSize(5000);
+        assertThat(large.awaitRefusal(
+                        large.coordinator.handleConsumerHeartbeat(ORIGIN, new Member(null).createRequest())))
+                .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
     }
 
     @Test

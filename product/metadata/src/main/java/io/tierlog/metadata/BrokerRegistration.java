@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param externalAddress where clients of the external listener reach the broker, or null if it has no such listener
  * @param drained the broker gets no new replica; unlike the other components, this outlasts a restart
  * @param demotionCause set while the broker is demoted: it replicates, but leads and is in an ISR only where it is needed
+ * @param heapBytes the heap of the process, or 0 if it is unknown; see {@link MetadataLimits}
  */
 public record BrokerRegistration(
         int brokerId,
@@ -27,7 +28,8 @@ public record BrokerRegistration(
         int shardCount,
         Status status,
         boolean drained,
-        @AddedField @Nullable DemotionCause demotionCause) {
+        @AddedField @Nullable DemotionCause demotionCause,
+        @AddedField long heapBytes) {
 
     /** Whether the broker may lead partitions and join ISRs; only an active one may. */
     public enum Status {
@@ -72,6 +74,7 @@ public record BrokerRegistration(
                 shardCount,
                 newStatus,
                 isDrained,
-                cause);
+                cause,
+                heapBytes);
     }
 }

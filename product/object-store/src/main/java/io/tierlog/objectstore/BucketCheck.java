@@ -5,9 +5,7 @@ import io.tierlog.objectstore.ObjectStoreException.Reason;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -97,7 +95,7 @@ public final class BucketCheck {
                 MULTIPART_FEATURE,
                 "s3:PutObject",
                 () -> store.uploadPart(upload, 1, ByteBuffer.wrap(CONTENT)).join());
-        
+
         runStep(
                 MULTIPART_FEATURE,
                 "s3:ListBucketMultipartUploads",
@@ -113,7 +111,9 @@ public final class BucketCheck {
     private void checkMultipartCompletion(boolean readable) {
         ByteBuffer content = ByteBuffer.wrap(CONTENT, 1, CONTENT.length - 1);
         MultipartUpload upload = store.createMultipartUpload(key).join();
-        store.completeMultipartUpload(upload, List.of(store.uploadPart(upload, 1, content).join())).join();
+        store.completeMultipartUpload(
+                        upload, List.of(store.uploadPart(upload, 1, content).join()))
+                .join();
         if (readable && !ByteBuffer.wrap(store.getObject(key).join()).equals(content)) {
             problems.add(new Problem(
                     Severity.ERROR,

@@ -109,9 +109,14 @@ public final class BrokerProcess implements AutoCloseable {
                 broker.getLogServices(),
                 broker.getControllerClient());
         KafkaServer server = new KafkaServer(
-                environment, config, ListenerSecurity.createDefault(security.tls(), policy), broker, coordinator);
+                environment,
+                config,
+                ListenerSecurity.createDefault(security.tls(), policy),
+                broker,
+                coordinator,
+                budget);
         try {
-            resources.addResource(server.startListener(budget));
+            resources.addResource(server.startListener());
         } finally {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.addResource(() -> handOverLeadership(broker));

@@ -15,6 +15,7 @@ import io.tierlog.server.cluster.DescribeClusterHandler;
 import io.tierlog.server.cluster.DescribeTopicPartitionsHandler;
 import io.tierlog.server.cluster.MetadataHandler;
 import io.tierlog.server.fetch.FetchHandler;
+import io.tierlog.server.fetch.FetchSessionBudget;
 import io.tierlog.server.fetch.ListOffsetsHandler;
 import io.tierlog.server.fetch.OffsetForLeaderEpochHandler;
 import io.tierlog.server.network.KafkaListener;
@@ -43,6 +44,8 @@ final class ClientFrontend {
     private final NodeEnvironment environment;
     private final NodeConfig config;
     private final ListenerSecurity security;
+    private final ProcessBudget budget;
+    private final FetchSessionBudget fetchSessionBudget;
     private final ClientQuotas quotas;
     private final LongAdder failedLogins;
 
@@ -52,7 +55,9 @@ final class ClientFrontend {
     /** Checks PLAIN passwords, which takes milliseconds each. */
     private final Worker passwordWorker;
 
-    ClientFrontend(NodeEnvironment environment, NodeConfig config, ListenerSecurity security) {
+    ClientFrontend(NodeEnvironment environment, NodeConfig config, ListenerSecurity security, ProcessBudget budget) {
+        this.budget = budget;
+        this.fetchSessionBudget = new FetchSessionBudget(budget.heap().fetchSessionBytes());
         this.environment = environment;
         this.config = config;
         this.security = security;
@@ -86,7 +91,7 @@ final class ClientFrontend {
         table.registerHandler(ApiKeys.METADATA, new MetadataHandler(metadata, autoCreateTopics));
         table.registerHandler(ApiKeys.DESCRIBE_CLUSTER, new DescribeClusterHandler(metadata));
         table.registerHandler(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, new DescribeTopicPartitionsHandler(metadata));
-        table.registerHandler(ApiKeys.FETCH, new FetchHandler(metadata, readService, quotas));
+        table.registerHandler(ApiKeys.FETCH, new FetchHandler(metadata, readService, quotas, fetchSessionBudget));
         table.registerHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(metadata, readService));
         table.registerHandler(ApiKeys.OFFSET_FOR_LEADER_EPOCH, new OffsetForLeaderEpochHandler(metadata, readService));
         return table;
@@ -116,13 +121,12 @@ final class ClientFrontend {
     }
 
     /** Starts listening on the configured addresses. */
-    KafkaListener startListener(
-            ProcessBudget budget, List<KafkaListener.Shard> shards, List<KafkaListener.Shard> connectionLoops)
+    KafkaListener startListener(List<KafkaListener.Shard> shards, List<KafkaListener.Shard> connectionLoops)
             throws IOException {
         NodeConfig.External external = config.external();
         return KafkaListener.start(
                 environment,
-                ListenerConfig.createDefault(shards.size() + connectionLoops.size(), budget),
+                ListenerConfig.createDefault(shards.size() + connectionLoops.size(), budget, security.tls() != null),
                 security,
                 config.listenAddress(),
                 external == null ? null : external.listenAddress(),
@@ -136,6 +140,6 @@ final class ClientFrontend {
                 loop,
                 createApiTable.apply(loop),
                 environment.allocator(),
-                Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR);
+                budget.heap().getTotalBytes() / QUEUE_HEAP_DIVISOR);
     }
 }

@@ -64,26 +64,25 @@ final class KafkaServer {
             NodeConfig config,
             ListenerSecurity security,
             Broker broker,
-            GroupCoordinator coordinator) {
+            GroupCoordinator coordinator,
+            ProcessBudget budget) {
         this.environment = environment;
         this.config = config;
         this.security = security;
         this.broker = broker;
         this.coordinator = coordinator;
-        this.lagMonitor =
-                new GroupLagMonitor(environment, broker.getLogServices().getFirst(), coordinator);
-        this.frontend = new ClientFrontend(environment, config, security);
+        this.lagMonitor = new GroupLagMonitor(environment, broker::getImage, coordinator);
+        this.frontend = new ClientFrontend(environment, config, security, budget);
         this.administrationWorker = frontend.getAdministrationWorker();
         this.diskUsage = new DiskUsage(environment.disk(), config.dataDirectory(), administrationWorker);
     }
 
     /** Starts listening on the configured addresses. */
-    KafkaListener startListener(ProcessBudget budget) throws IOException {
+    KafkaListener startListener() throws IOException {
         frontend.recordDenials(broker.getLogServices().getFirst().getEventLoop(), broker.getControllerClient());
         ClientFrontend.RequestQueues queues = frontend.createQueues(this::createBackgroundTable);
         Function<LogService, KafkaListener.Shard> createShard = logService -> createShard(logService, queues);
         return frontend.startListener(
-                budget,
                 broker.getLogServices().stream().map(createShard).toList(),
                 broker.getConnectionLoopServices().stream().map(createShard).toList());
     }

@@ -62,9 +62,9 @@ public final class ReaderProcess {
                     && policy.allowsMonitoring(
                             reader.getView().clusterImage().accessControl(), userName, password, host));
         }
-        resources.addResource(
-                new ReaderServer(environment, config, ListenerSecurity.createDefault(security.tls(), policy), reader)
-                        .startListener(budget));
+        resources.addResource(new ReaderServer(
+                        environment, config, ListenerSecurity.createDefault(security.tls(), policy), reader, budget)
+                .startListener());
         reader.start();
         http.setReadinessCheck(reader::checkReadiness);
         resources.addResource(() -> http.setReadinessCheck(() -> Optional.of("the reader is stopping")));

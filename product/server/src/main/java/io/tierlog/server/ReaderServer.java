@@ -45,21 +45,25 @@ final class ReaderServer {
     private final ReaderNode reader;
     private final ClientFrontend frontend;
 
-    ReaderServer(NodeEnvironment environment, NodeConfig config, ListenerSecurity security, ReaderNode reader) {
+    ReaderServer(
+            NodeEnvironment environment,
+            NodeConfig config,
+            ListenerSecurity security,
+            ReaderNode reader,
+            ProcessBudget budget) {
         this.environment = environment;
         this.config = config;
         this.reader = reader;
-        this.frontend = new ClientFrontend(environment, config, security);
+        this.frontend = new ClientFrontend(environment, config, security, budget);
     }
 
     /** Starts listening. Until the reader has its lease, and whenever that has ended, each request closes its connection. */
-    KafkaListener startListener(ProcessBudget budget) throws IOException {
+    KafkaListener startListener() throws IOException {
         ReaderShard firstShard = reader.getShards().getFirst();
         frontend.recordDenials(firstShard.getEventLoop(), reader.getControllerClient());
         ClientFrontend.RequestQueues queues = frontend.createQueues(loop ->
                 createApiTable(createMetadata(loop, () -> reader.getView().clientImage()), firstShard));
         return frontend.startListener(
-                budget,
                 reader.getShards().stream()
                         .map(shard -> createShard(shard, queues))
                         .toList(),

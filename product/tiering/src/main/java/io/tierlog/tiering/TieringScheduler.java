@@ -1,10 +1,10 @@
 package io.tierlog.tiering;
 
-import io.tierlog.common.io.Slices;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Slices;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.pressure.DiskMonitor;
@@ -60,7 +60,7 @@ final class TieringScheduler implements ShardTiering {
     private MetadataImage image = MetadataImage.EMPTY;
     private boolean evaluationQueued;
     private boolean evaluationScheduled;
-private boolean sliceScheduled;
+    private boolean sliceScheduled;
 
     TieringScheduler(
             Clock clock,
@@ -183,18 +183,19 @@ private boolean sliceScheduled;
     }
 
     private void evaluateChangedReplicas() {
-        List<ScheduledPartitionTiering> evaluatedReplicas = changedReplicas.stream().limit(Slices.SLICE_LENGTH).toList();
-evaluatedReplicas.forEach(changedReplicas::remove);
-evaluatedReplicas.forEach(replicasWithLogChange::remove);
-boolean hasFurtherSlice = !changedReplicas.isEmpty();
-evaluatedReplicas.forEach(ScheduledPartitionTiering::evaluateState);
-if (hasFurtherSlice && !sliceScheduled) {
-sliceScheduled = true;
-loop.schedule(0, () -> {
-sliceScheduled = false;
-evaluateChangedReplicas();
-});
-}
+        List<ScheduledPartitionTiering> evaluatedReplicas =
+                changedReplicas.stream().limit(Slices.SLICE_LENGTH).toList();
+        evaluatedReplicas.forEach(changedReplicas::remove);
+        evaluatedReplicas.forEach(replicasWithLogChange::remove);
+        boolean hasFurtherSlice = !changedReplicas.isEmpty();
+        evaluatedReplicas.forEach(ScheduledPartitionTiering::evaluateState);
+        if (hasFurtherSlice && !sliceScheduled) {
+            sliceScheduled = true;
+            loop.schedule(0, () -> {
+                sliceScheduled = false;
+                evaluateChangedReplicas();
+            });
+        }
         evictEarly();
         diskMonitor.updatePressure();
     }

@@ -42,8 +42,10 @@ final class RequestsCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--elements must be positive, but is " + elementCount);
         }
         List<RequestBenchmark.Result> results = new ArrayList<>();
-        try (LocalCluster cluster =
-                LocalCluster.start(checkout.resolve("tierlog").toAbsolutePath(), directory.toAbsolutePath(), RequestBenchmark.DELETION_DELAY)) {
+        try (LocalCluster cluster = LocalCluster.start(
+                checkout.resolve("tierlog").toAbsolutePath(),
+                directory.toAbsolutePath(),
+                RequestBenchmark.DELETION_DELAY)) {
             System.out.printf(Locale.ROOT, ROW_FORMAT, "Request", "time ms", "write ms", "read ms", "error codes");
             new RequestBenchmark(
                             cluster.getPort(),

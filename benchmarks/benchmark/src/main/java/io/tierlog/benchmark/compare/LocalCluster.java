@@ -1,10 +1,10 @@
 package io.tierlog.benchmark.compare;
 
-import java.time.Duration;
 import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.runtime.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 
@@ -18,13 +18,20 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts a cluster with the {@code tierlog} script {@code launcher}. The logs stay in {@code directory}. */
-    public static LocalCluster start(Path launcher, Path directory, Duration deletionDelay) throws IOException, InterruptedException {
+    public static LocalCluster start(Path launcher, Path directory, Duration deletionDelay)
+            throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(new Workspace(directory, directory, directory));
         try {
             Path secretFile = cluster.workspace.dataDirectory.resolve("secret");
             PrivateFiles.createFile(secretFile, cluster.secret);
             TierlogCluster.startWithEmbeddedStore(
-                    cluster.workspace, launcher, List.of("--set", "cluster.secret.file=" + secretFile, "--set", "deletion.delay.ms=" + deletionDelay.toMillis()));
+                    cluster.workspace,
+                    launcher,
+                    List.of(
+                            "--set",
+                            "cluster.secret.file=" + secretFile,
+                            "--set",
+                            "deletion.delay.ms=" + deletionDelay.toMillis()));
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             cluster.close();

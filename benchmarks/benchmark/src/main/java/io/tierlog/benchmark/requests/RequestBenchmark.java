@@ -1,13 +1,5 @@
 package io.tierlog.benchmark.requests;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.message.DescribeTransactionsRequestData;
-import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.runtime.security.ClientSettings;
 import java.io.IOException;
@@ -25,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -32,11 +25,18 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -47,9 +47,9 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  */
 public final class RequestBenchmark {
     /** The {@code deletion.delay.ms} of the cluster. A deletion and its purge are measured separately. */
-public static final Duration DELETION_DELAY = Duration.ofSeconds(25);
+    public static final Duration DELETION_DELAY = Duration.ofSeconds(25);
 
-private static final String PROBE_TOPIC = "probe";
+    private static final String PROBE_TOPIC = "probe";
     private static final int PROBE_PARTITION_COUNT = 64;
     private static final Duration WARM_UP = Duration.ofSeconds(10);
 
@@ -57,10 +57,10 @@ private static final String PROBE_TOPIC = "probe";
     private static final Duration QUIET_PERIOD = Duration.ofMillis(300);
 
     private static final Duration QUIET_PERIOD_AFTER_TOPIC_CHANGE = Duration.ofSeconds(15);
-private static final Duration QUIET_PERIOD_AFTER_TRANSACTION = Duration.ofSeconds(3);
-private static final Duration PURGE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration QUIET_PERIOD_AFTER_TRANSACTION = Duration.ofSeconds(3);
+    private static final Duration PURGE_TIMEOUT = Duration.ofMinutes(10);
     private static final int TRANSACTION_TIMEOUT_MS = 600_000;
-private static final long QUIET_DELAY_MS = 50;
+    private static final long QUIET_DELAY_MS = 50;
     private static final int MAX_QUIET_PERIOD_COUNT = 4;
 
     /** Types whose small requests can select everything that the cluster has. */
@@ -71,7 +71,7 @@ private static final long QUIET_DELAY_MS = 50;
             ApiKeys.ELECT_LEADERS,
             ApiKeys.LIST_PARTITION_REASSIGNMENTS,
             ApiKeys.LIST_GROUPS,
-ApiKeys.LIST_TRANSACTIONS,
+            ApiKeys.LIST_TRANSACTIONS,
             ApiKeys.OFFSET_FETCH,
             ApiKeys.CONSUMER_GROUP_DESCRIBE,
             ApiKeys.DESCRIBE_ACLS,
@@ -79,9 +79,10 @@ ApiKeys.LIST_TRANSACTIONS,
             ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
 
     /** Types that add to a transaction. They are also sent in one, which is then described and committed. */
-private static final Set<ApiKeys> TRANSACTIONAL_TYPES = Set.of(ApiKeys.PRODUCE, ApiKeys.ADD_PARTITIONS_TO_TXN, ApiKeys.TXN_OFFSET_COMMIT);
+    private static final Set<ApiKeys> TRANSACTIONAL_TYPES =
+            Set.of(ApiKeys.PRODUCE, ApiKeys.ADD_PARTITIONS_TO_TXN, ApiKeys.TXN_OFFSET_COMMIT);
 
-/** The longest write and read of the other client during one request; {@code outcome} counts the error codes. */
+    /** The longest write and read of the other client during one request; {@code outcome} counts the error codes. */
     public record Result(String name, long durationMs, long writeDelayMs, long readDelayMs, String outcome) {}
 
     @FunctionalInterface
@@ -148,10 +149,11 @@ private static final Set<ApiKeys> TRANSACTIONAL_TYPES = Set.of(ApiKeys.PRODUCE, 
                 "DeleteTopics with %d partitions".formatted(elementCount),
                 QUIET_PERIOD_AFTER_TOPIC_CHANGE,
                 () -> admin.deleteTopics(List.of(RequestEncoder.WIDE_TOPIC))
-                        .all().get()));
-measurePurge(admin);
+                        .all()
+                        .get()));
+        measurePurge(admin);
 
-measureTopicChange(ApiKeys.CREATE_TOPICS);
+        measureTopicChange(ApiKeys.CREATE_TOPICS);
         measureShapes(
                 admin,
                 types.stream()
@@ -159,29 +161,33 @@ measureTopicChange(ApiKeys.CREATE_TOPICS);
                         .flatMap(type -> listShapes(type, false))
                         .filter(shape -> shape.path().size() <= 1));
         measureTopicChange(ApiKeys.DELETE_TOPICS);
-// The controller purges 1,000 topics every 10 s, so the first rounds stand for all.
-resultListener.accept(measureAction("Purge of topics", QUIET_PERIOD, () -> Thread.sleep(DELETION_DELAY)));
-}
+        // The controller purges 1,000 topics every 10 s, so the first rounds stand for all.
+        resultListener.accept(measureAction("Purge of topics", QUIET_PERIOD, () -> Thread.sleep(DELETION_DELAY)));
+    }
 
-/** Deleted partitions count toward the cluster's limit until their purge, so a validated creation shows its end. */
-private void measurePurge(Admin admin) throws IOException, InterruptedException, ExecutionException {
-List<NewTopic> topics = List.of(new NewTopic("validated", elementCount, (short) 1));
-long deadlineNanos = System.nanoTime() + PURGE_TIMEOUT.toNanos();
-resultListener.accept(measureAction("Purge of %d partitions".formatted(elementCount), QUIET_PERIOD_AFTER_TOPIC_CHANGE, () -> {
-Thread.sleep(DELETION_DELAY.minus(QUIET_PERIOD_AFTER_TOPIC_CHANGE));
-while (true) {
-try {
-admin.createTopics(topics, new CreateTopicsOptions().validateOnly(true)).all().get();
-return;
-} catch (ExecutionException e) {
-if (!(e.getCause() instanceof PolicyViolationException) || System.nanoTime() - deadlineNanos > 0) {
-throw e;
-}
-Thread.sleep(Duration.ofSeconds(1));
-}
-}
-}));
-}
+    /** Deleted partitions count toward the cluster's limit until their purge, so a validated creation shows its end. */
+    private void measurePurge(Admin admin) throws IOException, InterruptedException, ExecutionException {
+        List<NewTopic> topics = List.of(new NewTopic("validated", elementCount, (short) 1));
+        long deadlineNanos = System.nanoTime() + PURGE_TIMEOUT.toNanos();
+        resultListener.accept(measureAction(
+                "Purge of %d partitions".formatted(elementCount), QUIET_PERIOD_AFTER_TOPIC_CHANGE, () -> {
+                    Thread.sleep(DELETION_DELAY.minus(QUIET_PERIOD_AFTER_TOPIC_CHANGE));
+                    while (true) {
+                        try {
+                            admin.createTopics(topics, new CreateTopicsOptions().validateOnly(true))
+                                    .all()
+                                    .get();
+                            return;
+                        } catch (ExecutionException e) {
+                            if (!(e.getCause() instanceof PolicyViolationException)
+                                    || System.nanoTime() - deadlineNanos > 0) {
+                                throw e;
+                            }
+                            Thread.sleep(Duration.ofSeconds(1));
+                        }
+                    }
+                }));
+    }
 
     private Stream<RequestShape> listShapes(ApiKeys type, boolean includesEqualKeys) {
         List<RequestShape> shapes = new ArrayList<>(RequestShape.listShapes(type, elementCount, false));
@@ -196,7 +202,11 @@ Thread.sleep(Duration.ofSeconds(1));
 
     private void measureTopicChange(ApiKeys type) throws IOException, InterruptedException, ExecutionException {
         RequestShape shape = new RequestShape(type, List.of("topics"), elementCount, false);
-        measureRequest(shape.toString(), shape.apiKey(), new RequestEncoder(shape, Map.of(), "", null).encodeFrame(), QUIET_PERIOD_AFTER_TOPIC_CHANGE);
+        measureRequest(
+                shape.toString(),
+                shape.apiKey(),
+                new RequestEncoder(shape, Map.of(), "", null).encodeFrame(),
+                QUIET_PERIOD_AFTER_TOPIC_CHANGE);
     }
 
     private void measureShapes(Admin admin, Stream<RequestShape> shapes)
@@ -212,34 +222,56 @@ Thread.sleep(Duration.ofSeconds(1));
                             ? 0
                             : shape.apiKey().name.startsWith("Consumer") ? 1 : 2);
             if (shape.apiKey() == ApiKeys.PRODUCE || !TRANSACTIONAL_TYPES.contains(shape.apiKey())) {
-measureRequest(shape.toString(), shape.apiKey(), new RequestEncoder(shape, topicIds, groupId, null).encodeFrame(), QUIET_PERIOD);
-}
-if (TRANSACTIONAL_TYPES.contains(shape.apiKey())) {
-measureTransaction(shape, topicIds, groupIds.getFirst());
-}
-}
-}
+                measureRequest(
+                        shape.toString(),
+                        shape.apiKey(),
+                        new RequestEncoder(shape, topicIds, groupId, null).encodeFrame(),
+                        QUIET_PERIOD);
+            }
+            if (TRANSACTIONAL_TYPES.contains(shape.apiKey())) {
+                measureTransaction(shape, topicIds, groupIds.getFirst());
+            }
+        }
+    }
 
-/** {@code localId} is the group id and the transactional id, whose coordinator is broker 1. */
-private void measureTransaction(RequestShape shape, Map<String, Uuid> topicIds, String localId) throws IOException, InterruptedException, ExecutionException {
-InitProducerIdResponseData producer;
-try (RequestConnection connection = new RequestConnection(port, password)) {
-do {
-producer = (InitProducerIdResponseData) connection.callBroker(new InitProducerIdRequestData().setTransactionalId(localId).setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MS));
-} while (producer.errorCode() == Errors.CONCURRENT_TRANSACTIONS.code());
-}
-Errors.forCode(producer.errorCode()).maybeThrow();
-var transaction = new RequestEncoder.Transaction(localId, producer.producerId(), producer.producerEpoch());
-measureRequest(shape + " in a transaction", shape.apiKey(), new RequestEncoder(shape, topicIds, localId, transaction).encodeFrame(), QUIET_PERIOD);
-if (!shape.equalKeys()) {
-measureMessage("DescribeTransactions after " + shape, new DescribeTransactionsRequestData().setTransactionalIds(List.of(localId)), QUIET_PERIOD);
-measureMessage("EndTxn after " + shape, new EndTxnRequestData().setTransactionalId(localId).setProducerId(producer.producerId()).setProducerEpoch(producer.producerEpoch()).setCommitted(true), QUIET_PERIOD_AFTER_TRANSACTION);
-}
-}
+    /** {@code localId} is the group id and the transactional id, whose coordinator is broker 1. */
+    private void measureTransaction(RequestShape shape, Map<String, Uuid> topicIds, String localId)
+            throws IOException, InterruptedException, ExecutionException {
+        InitProducerIdResponseData producer;
+        try (RequestConnection connection = new RequestConnection(port, password)) {
+            do {
+                producer = (InitProducerIdResponseData) connection.callBroker(new InitProducerIdRequestData()
+                        .setTransactionalId(localId)
+                        .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MS));
+            } while (producer.errorCode() == Errors.CONCURRENT_TRANSACTIONS.code());
+        }
+        Errors.forCode(producer.errorCode()).maybeThrow();
+        var transaction = new RequestEncoder.Transaction(localId, producer.producerId(), producer.producerEpoch());
+        measureRequest(
+                shape + " in a transaction",
+                shape.apiKey(),
+                new RequestEncoder(shape, topicIds, localId, transaction).encodeFrame(),
+                QUIET_PERIOD);
+        if (!shape.equalKeys()) {
+            measureMessage(
+                    "DescribeTransactions after " + shape,
+                    new DescribeTransactionsRequestData().setTransactionalIds(List.of(localId)),
+                    QUIET_PERIOD);
+            measureMessage(
+                    "EndTxn after " + shape,
+                    new EndTxnRequestData()
+                            .setTransactionalId(localId)
+                            .setProducerId(producer.producerId())
+                            .setProducerEpoch(producer.producerEpoch())
+                            .setCommitted(true),
+                    QUIET_PERIOD_AFTER_TRANSACTION);
+        }
+    }
 
-private void measureMessage(String name, ApiMessage request, Duration quietPeriod) throws IOException, InterruptedException, ExecutionException {
-measureRequest(name, ApiKeys.forId(request.apiKey()), RequestConnection.encodeFrame(request), quietPeriod);
-}
+    private void measureMessage(String name, ApiMessage request, Duration quietPeriod)
+            throws IOException, InterruptedException, ExecutionException {
+        measureRequest(name, ApiKeys.forId(request.apiKey()), RequestConnection.encodeFrame(request), quietPeriod);
+    }
 
     private void measureRequest(String name, ApiKeys type, byte[] frame, Duration quietPeriod)
             throws IOException, InterruptedException, ExecutionException {
@@ -254,8 +286,7 @@ measureRequest(name, ApiKeys.forId(request.apiKey()), RequestConnection.encodeFr
             });
             String outcome = responses.isEmpty()
                     ? "connection closed"
-                    : RequestConnection.countErrors(type, responses.getFirst())
-                            .toString();
+                    : RequestConnection.countErrors(type, responses.getFirst()).toString();
             resultListener.accept(new Result(
                     result.name(), result.durationMs(), result.writeDelayMs(), result.readDelayMs(), outcome));
         }

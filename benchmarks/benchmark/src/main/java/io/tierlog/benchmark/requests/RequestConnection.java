@@ -56,7 +56,7 @@ final class RequestConnection implements AutoCloseable {
 
     static short getVersion(ApiKeys apiKey) {
         // Only Kafka's brokers send the later versions of AddPartitionsToTxn.
-return apiKey == ApiKeys.ADD_PARTITIONS_TO_TXN ? 3 : apiKey.latestVersion(false);
+        return apiKey == ApiKeys.ADD_PARTITIONS_TO_TXN ? 3 : apiKey.latestVersion(false);
     }
 
     /** Returns a request with its size prefix and its header. */
@@ -73,11 +73,13 @@ return apiKey == ApiKeys.ADD_PARTITIONS_TO_TXN ? 3 : apiKey.latestVersion(false)
     }
 
     static byte[] encodeFrame(ApiMessage request) {
-ApiKeys apiKey = ApiKeys.forId(request.apiKey());
-return encodeFrame(apiKey, MessageUtil.toByteBufferAccessor(request, getVersion(apiKey)).buffer());
-}
+        ApiKeys apiKey = ApiKeys.forId(request.apiKey());
+        return encodeFrame(
+                apiKey,
+                MessageUtil.toByteBufferAccessor(request, getVersion(apiKey)).buffer());
+    }
 
-/** Counts the error codes by the schema, because the generated parser takes cubic time for equal keys. */
+    /** Counts the error codes by the schema, because the generated parser takes cubic time for equal keys. */
     static Map<Errors, Integer> countErrors(ApiKeys apiKey, byte[] frame) {
         Map<Errors, Integer> counts = new EnumMap<>(Errors.class);
         collectErrors(apiKey.messageType.responseSchemas()[getVersion(apiKey)].read(skipHeader(apiKey, frame)), counts);
@@ -88,8 +90,7 @@ return encodeFrame(apiKey, MessageUtil.toByteBufferAccessor(request, getVersion(
         ApiKeys apiKey = ApiKeys.forId(request.apiKey());
         ApiMessage response = apiKey.messageType.newResponse();
         response.read(
-                new ByteBufferAccessor(skipHeader(apiKey, exchangeFrame(encodeFrame(request)))),
-                getVersion(apiKey));
+                new ByteBufferAccessor(skipHeader(apiKey, exchangeFrame(encodeFrame(request)))), getVersion(apiKey));
         return response;
     }
 

@@ -42,15 +42,15 @@ final class RequestEncoder {
             "components");
 
     /** The transactional producer that sends a request. */
-record Transaction(String transactionalId, long producerId, short producerEpoch) {}
+    record Transaction(String transactionalId, long producerId, short producerEpoch) {}
 
-private final RequestShape shape;
+    private final RequestShape shape;
     private final Map<String, Uuid> topicIds;
     private final String groupId;
-private final @Nullable Transaction transaction;
+    private final @Nullable Transaction transaction;
 
     RequestEncoder(RequestShape shape, Map<String, Uuid> topicIds, String groupId, @Nullable Transaction transaction) {
-this.transaction = transaction;
+        this.transaction = transaction;
         this.shape = shape;
         this.topicIds = topicIds;
         this.groupId = groupId;
@@ -115,10 +115,10 @@ this.transaction = transaction;
             return new TreeMap<Integer, Object>();
         }
         Object transactionValue = transaction == null ? null : selectTransactionValue(transaction, name);
-if (transactionValue != null) {
-return transactionValue;
-}
-if (type.isNullable() && !type.toString().contains("RECORDS") && !isRequired(name)) {
+        if (transactionValue != null) {
+            return transactionValue;
+        }
+        if (type.isNullable() && !type.toString().contains("RECORDS") && !isRequired(name)) {
             return null;
         }
         String fixedName = shape.apiKey() == ApiKeys.CREATE_TOPICS ? "new" : WIDE_TOPIC;
@@ -142,16 +142,22 @@ if (type.isNullable() && !type.toString().contains("RECORDS") && !isRequired(nam
     }
 
     private static @Nullable Object selectTransactionValue(Transaction transaction, String name) {
-return switch (name.replace("v3_and_below_", "")) {
-case "transactional_id" -> transaction.transactionalId();
-case "producer_id" -> transaction.producerId();
-case "producer_epoch" -> transaction.producerEpoch();
-case "records" -> MemoryRecords.withTransactionalRecords(Compression.NONE, transaction.producerId(), transaction.producerEpoch(), 0, new SimpleRecord(new byte[RECORD_BYTES]));
-default -> null;
-};
-}
+        return switch (name.replace("v3_and_below_", "")) {
+            case "transactional_id" -> transaction.transactionalId();
+            case "producer_id" -> transaction.producerId();
+            case "producer_epoch" -> transaction.producerEpoch();
+            case "records" ->
+                MemoryRecords.withTransactionalRecords(
+                        Compression.NONE,
+                        transaction.producerId(),
+                        transaction.producerEpoch(),
+                        0,
+                        new SimpleRecord(new byte[RECORD_BYTES]));
+            default -> null;
+        };
+    }
 
-private boolean isRequired(String name) {
+    private boolean isRequired(String name) {
         return Set.of("value", "entity_name").contains(name)
                 || (name.equals("resource_name_filter") && !shape.path().isEmpty());
     }
@@ -172,7 +178,11 @@ private boolean isRequired(String name) {
             case "index", "partition", "partition_index", "partitions", "partition_indexes" -> Math.max(0, keyIndex);
             case "timeout_ms", "session_timeout_ms", "rebalance_timeout_ms" -> TIMEOUT_MS;
             case "max_bytes", "partition_max_bytes", "response_partition_limit" -> Integer.MAX_VALUE;
-            case "current_leader_epoch", "last_fetched_epoch", "generation_id", "generation_id_or_member_epoch", "replica_id" -> -1;
+            case "current_leader_epoch",
+                    "last_fetched_epoch",
+                    "generation_id",
+                    "generation_id_or_member_epoch",
+                    "replica_id" -> -1;
             case "broker_ids", "replicas" -> 1;
             case "num_partitions" -> shape.path().contains("assignments") ? -1 : 1;
             case "iterations" -> 4096;

@@ -349,7 +349,8 @@ public final class MetadataClient implements ControllerClient {
                     config.replicationAddress(),
                     config.rack(),
                     config.shardCount(),
-                    config.damaged());
+                    config.damaged(),
+                    config.heapBytes());
             link.sendMessage(
                     new BrokerMessage.Register(start, previousBrokerEpoch, assignmentFile.findMissingSnapshot(image)));
         }

@@ -23,4 +23,5 @@ public record MetadataClientConfig(
         @Nullable Endpoint externalAddress,
         Endpoint replicationAddress,
         @Nullable String rack,
-        int shardCount) {}
+        int shardCount,
+        long heapBytes) {}

@@ -1,9 +1,9 @@
 package io.tierlog.broker.fetch;
 
-import io.tierlog.common.io.Slices;
 import io.tierlog.broker.partition.PartitionLookup;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ final class SessionPartitionSet {
     private boolean wakeupRequested;
 
     private int roundPartitionCount;
-private boolean closed;
+    private boolean closed;
 
     SessionPartitionSet(
             PartitionLookup partitions,
@@ -56,29 +56,36 @@ private boolean closed;
 
     /** Applies {@code updates} and examines the changed partitions. Those that got records go last in the next round. */
     void runRound(List<Update> updates, ShardFetchResult result, Runnable onCompleted) {
-wakeupRequested = false;
-Slices.visitElements(loop, updates, this::applyUpdate, () -> evaluateChanges(result, onCompleted));
-}
+        wakeupRequested = false;
+        Slices.visitElements(loop, updates, this::applyUpdate, () -> evaluateChanges(result, onCompleted));
+    }
 
-private void evaluateChanges(ShardFetchResult result, Runnable onCompleted) {
-List<PartitionFetcher> roundFetchers = new ArrayList<>(changedFetchers);
-changedFetchers.clear();
+    private void evaluateChanges(ShardFetchResult result, Runnable onCompleted) {
+        List<PartitionFetcher> roundFetchers = new ArrayList<>(changedFetchers);
+        changedFetchers.clear();
         List<PartitionFetcher> servedFetchers = new ArrayList<>();
         roundPartitionCount = roundFetchers.size();
-Slices.visitElements(loop, roundFetchers, fetcher -> {
-wakeupRequested = false;
-            long previousBytes = result.getRecordBytes();
-            if (fetcher.evaluatePartition(result)) {
-                (result.takesRecords() && result.getRecordBytes() > previousBytes ? servedFetchers : changedFetchers)
-                        .add(fetcher); }
-// A partition can change again between two slices.
-wakeupRequested = true;
-}, () -> {
-changedFetchers.addAll(servedFetchers);
-wakeupRequested = true;
-onCompleted.run();
-});
-}
+        Slices.visitElements(
+                loop,
+                roundFetchers,
+                fetcher -> {
+                    wakeupRequested = false;
+                    long previousBytes = result.getRecordBytes();
+                    if (fetcher.evaluatePartition(result)) {
+                        (result.takesRecords() && result.getRecordBytes() > previousBytes
+                                        ? servedFetchers
+                                        : changedFetchers)
+                                .add(fetcher);
+                    }
+                    // A partition can change again between two slices.
+                    wakeupRequested = true;
+                },
+                () -> {
+                    changedFetchers.addAll(servedFetchers);
+                    wakeupRequested = true;
+                    onCompleted.run();
+                });
+    }
 
     void queueFetcher(PartitionFetcher fetcher) {
         changedFetchers.add(fetcher);
@@ -92,7 +99,7 @@ onCompleted.run();
     }
 
     void closePartitions() {
-closed = true;
+        closed = true;
         wakeupRequested = false;
         fetchers.values().forEach(PartitionFetcher::closeFetcher);
         fetchers.clear();

@@ -260,7 +260,9 @@ public final class ShardedReadSession implements ReadSession {
         void startRound(ShardFetchResult result) {
             List<SessionPartitionSet.Update> roundUpdates = updates;
             updates = new ArrayList<>();
-            link.requests().postTask(() -> partitionSet.runRound(roundUpdates, result, () -> link.responses().postTask(() -> onRoundCompleted(result))));
+            link.requests()
+                    .postTask(() -> partitionSet.runRound(
+                            roundUpdates, result, () -> link.responses().postTask(() -> onRoundCompleted(result))));
         }
     }
 

@@ -117,7 +117,8 @@ public record ReaderView(MetadataImage clusterImage, List<ReaderRegistration> re
                             1,
                             BrokerRegistration.Status.ACTIVE,
                             false,
-                            null));
+                            null,
+                            0));
         }
         return nodes;
     }

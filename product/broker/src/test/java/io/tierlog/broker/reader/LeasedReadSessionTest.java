@@ -41,7 +41,7 @@ class LeasedReadSessionTest {
 
     @Test
     void dropsRecordsAfterAChangeOfAccess() {
-        accessControl = new AccessControl(accessControl.credentials(), accessControl.acls(), accessControl.quotas());
+        accessControl = new AccessControl(accessControl.credentials(), accessControl.acls(), accessControl.quotas(), 0);
         assertRefusal(completeFetch());
     }
 

@@ -22,8 +22,8 @@ public record ProcessBudget(
     /** With this much for each shard, the smallest tail caches and their buffers take 28% of the direct memory. */
     private static final int MIN_DIRECT_BYTES_PER_SHARD = 316 * MIB;
 
-    /** The channel, session and TLS state of an idle client connection. */
-    private static final int CONNECTION_HEAP_BYTES = 6 << 10;
+    /** The channel and session of an idle client connection. TLS doubles it, but lowers the connection limit by more. */
+    private static final int CONNECTION_HEAP_BYTES = 3 << 10;
 
     private static final int MAX_CLIENT_CONNECTIONS = 200_000;
 
@@ -59,7 +59,9 @@ public record ProcessBudget(
      * @param indexCacheBytes cached object footers and manifest pages
      * @param compactionBytes the key tables, removal marks and buffers of compaction
      * @param connectionBytes the state of client connections
-     * @param reserveBytes metadata, parsed requests and the garbage collector's free space
+     * @param fetchSessionBytes the partitions of fetch sessions and of running fetches
+     * @param reserveBytes replicas and metadata, which the controller limits by the heap; parsed requests; the garbage
+     *     collector's free space
      */
     public record Heap(
             long producerStateBytes,
@@ -67,7 +69,18 @@ public record ProcessBudget(
             long indexCacheBytes,
             long compactionBytes,
             long connectionBytes,
-            long reserveBytes) {}
+            long fetchSessionBytes,
+            long reserveBytes) {
+        public long getTotalBytes() {
+            return producerStateBytes
+                    + groupStateBytes
+                    + indexCacheBytes
+                    + compactionBytes
+                    + connectionBytes
+                    + fetchSessionBytes
+                    + reserveBytes;
+        }
+    }
 
     /**
      * The shares of the open file limit.
@@ -106,7 +119,7 @@ public record ProcessBudget(
     public static ProcessBudget divideReaderLimits(
             long directMemoryBytes, long heapBytes, long openFileLimit, int shardCount) {
         long partBytes = directMemoryBytes / 16;
-        Heap heap = new Heap(0, 0, heapBytes / 4, 0, heapBytes / 4, heapBytes / 2);
+        Heap heap = new Heap(0, 0, heapBytes / 4, 0, heapBytes / 8, heapBytes / 8, heapBytes / 2);
         return new ProcessBudget(
                 shardCount,
                 0,
@@ -130,11 +143,23 @@ public record ProcessBudget(
         long groupStateBytes = totalBytes / 8;
         long indexCacheBytes = totalBytes * 5 / 64;
         long compactionBytes = totalBytes / 10;
-        long connectionBytes = totalBytes * 3 / 16;
-        long reserveBytes =
-                totalBytes - producerStateBytes - groupStateBytes - indexCacheBytes - compactionBytes - connectionBytes;
+        long connectionBytes = totalBytes * 3 / 32;
+        long fetchSessionBytes = totalBytes * 3 / 32;
+        long reserveBytes = totalBytes
+                - producerStateBytes
+                - groupStateBytes
+                - indexCacheBytes
+                - compactionBytes
+                - connectionBytes
+                - fetchSessionBytes;
         return new Heap(
-                producerStateBytes, groupStateBytes, indexCacheBytes, compactionBytes, connectionBytes, reserveBytes);
+                producerStateBytes,
+                groupStateBytes,
+                indexCacheBytes,
+                compactionBytes,
+                connectionBytes,
+                fetchSessionBytes,
+                reserveBytes);
     }
 
     private static Descriptors divideDescriptors(long openFileLimit, long maxConnectionsInHeap) {

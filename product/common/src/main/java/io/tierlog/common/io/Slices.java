@@ -23,7 +23,7 @@ public final class Slices {
             EventLoop loop, List<T> elements, int startIndex, Consumer<T> visitor, Runnable onVisited) {
         int endIndex = Math.min(elements.size(), startIndex + SLICE_LENGTH);
         // Netty runs 64 submitted tasks before it checks the time, but starts a timer only after the next poll.
-loop.schedule(0, () -> {
+        loop.schedule(0, () -> {
             if (startIndex == endIndex) {
                 onVisited.run();
             } else {

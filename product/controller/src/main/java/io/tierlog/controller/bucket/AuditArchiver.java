@@ -1,9 +1,8 @@
 package io.tierlog.controller.bucket;
 
-import org.jspecify.annotations.Nullable;
-import io.tierlog.common.io.Timer;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Timer;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
@@ -11,6 +10,7 @@ import io.tierlog.objectformat.AuditObject;
 import io.tierlog.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +34,8 @@ final class AuditArchiver {
     private final Backoff backoff;
     private boolean running;
 
-/** Runs after a small object. A full one does not wait for it, or a burst of changes would reach the limit of the image. */
-private @Nullable Timer smallObjectDelay;
+    /** Runs after a small object. A full one does not wait for it, or a burst of changes would reach the limit of the image. */
+    private @Nullable Timer smallObjectDelay;
 
     AuditArchiver(
             EventLoop loop,
@@ -59,7 +59,9 @@ private @Nullable Timer smallObjectDelay;
                 LOG.info("Audit: {}", audited.action().formatText());
             }
         }
-        if (!running && host.getImage().auditLog().events().size() >= (smallObjectDelay == null ? MIN_EVENTS_PER_OBJECT : MAX_EVENTS_PER_OBJECT)) {
+        if (!running
+                && host.getImage().auditLog().events().size()
+                        >= (smallObjectDelay == null ? MIN_EVENTS_PER_OBJECT : MAX_EVENTS_PER_OBJECT)) {
             running = true;
             generationCheck.checkGeneration(_ -> writeObject(), this::handleFailure);
         }
@@ -84,15 +86,15 @@ private @Nullable Timer smallObjectDelay;
     }
 
     private void finishObject(AuditObject object) {
-running = false;
-if (object.events().size() < MAX_EVENTS_PER_OBJECT && smallObjectDelay == null) {
-smallObjectDelay = loop.schedule(MIN_INTERVAL, () -> smallObjectDelay = null);
-}
-}
+        running = false;
+        if (object.events().size() < MAX_EVENTS_PER_OBJECT && smallObjectDelay == null) {
+            smallObjectDelay = loop.schedule(MIN_INTERVAL, () -> smallObjectDelay = null);
+        }
+    }
 
-private void handleFailure(Throwable error) {
+    private void handleFailure(Throwable error) {
         LOG.warn("Cannot move the audit log to the bucket; retrying: {}", error.toString());
         // The next entry after the delay, at the latest that of the cluster time, starts the next object.
-loop.schedule(backoff.computeNextDelay(), () -> running = false);
-}
+        loop.schedule(backoff.computeNextDelay(), () -> running = false);
+    }
 }

@@ -44,7 +44,6 @@ public final class GroupTable implements GroupCheckpointer.Source {
     private final Set<UUID> committedTopicIds = new HashSet<>();
 
     private final SortedMap<String, Group> groups = new TreeMap<>();
-    
 
     public GroupTable(
             GroupConfig config,
@@ -89,9 +88,9 @@ public final class GroupTable implements GroupCheckpointer.Source {
     }
 
     /**
- * Only frees memory: a topic id is never reused, so no request sees these offsets. It needs no record, because the next load
- * removes the same ones.
- */
+     * Only frees memory: a topic id is never reused, so no request sees these offsets. It needs no record, because the next load
+     * removes the same ones.
+     */
     public void removeOffsetsOfDeletedTopics() {
         MetadataImage image = imageSupplier.get();
         // A deleted topic keeps its offsets until the purge.

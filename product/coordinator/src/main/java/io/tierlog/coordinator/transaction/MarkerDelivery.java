@@ -1,8 +1,5 @@
 package io.tierlog.coordinator.transaction;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Iterator;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -12,8 +9,11 @@ import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,10 +23,10 @@ import java.util.random.RandomGenerator;
 final class MarkerDelivery {
     private static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
-/** The writes of other clients queue behind at most this many markers of one transaction. */
-private static final int BATCH_SIZE = 512;
+    /** The writes of other clients queue behind at most this many markers of one transaction. */
+    private static final int BATCH_SIZE = 512;
 
-private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(100);
+    private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(100);
 
     private final TransactionHost host;
     private final StateLog log;
@@ -44,30 +44,36 @@ private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(100);
 
     /** Starts the delivery of {@code decision}, which has been written, as soon as it is durable. */
     void deliverDecision(TransactionalId id, TransactionalId.Decision decision) {
-        repeatUntilSuccess(() -> log.awaitCommit(decision.outcome().remoteAck()), createBackoff(), () -> sendBatch(id, decision, List.copyOf(decision.pendingParticipants()).iterator()));
-}
+        repeatUntilSuccess(
+                () -> log.awaitCommit(decision.outcome().remoteAck()),
+                createBackoff(),
+                () -> sendBatch(
+                        id,
+                        decision,
+                        List.copyOf(decision.pendingParticipants()).iterator()));
+    }
 
-/** Sends the next markers. Further ones follow when these are confirmed, or after {@link #MAX_BATCH_WAIT}. */
-private void sendBatch(TransactionalId id, TransactionalId.Decision decision, Iterator<PartitionId> participants) {
-CompletableFuture<Void> batchEnd = new CompletableFuture<>();
-Set<PartitionId> unconfirmed = new HashSet<>();
-while (participants.hasNext() && unconfirmed.size() < BATCH_SIZE) {
-PartitionId participant = participants.next();
-unconfirmed.add(participant);
-repeatUntilSuccess(() -> sendMarker(participant, decision.outcome()), createBackoff(), () -> {
-confirmMarker(id, decision, participant);
-unconfirmed.remove(participant);
-if (unconfirmed.isEmpty()) {
-batchEnd.complete(null);
-}
-});
-}
-if (participants.hasNext()) {
-EventLoop loop = host.getEventLoop();
-loop.schedule(MAX_BATCH_WAIT, () -> batchEnd.complete(null));
-loop.handleCompletion(batchEnd, _ -> log.runTask(() -> sendBatch(id, decision, participants)), _ -> {});
-}
-}
+    /** Sends the next markers. Further ones follow when these are confirmed, or after {@link #MAX_BATCH_WAIT}. */
+    private void sendBatch(TransactionalId id, TransactionalId.Decision decision, Iterator<PartitionId> participants) {
+        CompletableFuture<Void> batchEnd = new CompletableFuture<>();
+        Set<PartitionId> unconfirmed = new HashSet<>();
+        while (participants.hasNext() && unconfirmed.size() < BATCH_SIZE) {
+            PartitionId participant = participants.next();
+            unconfirmed.add(participant);
+            repeatUntilSuccess(() -> sendMarker(participant, decision.outcome()), createBackoff(), () -> {
+                confirmMarker(id, decision, participant);
+                unconfirmed.remove(participant);
+                if (unconfirmed.isEmpty()) {
+                    batchEnd.complete(null);
+                }
+            });
+        }
+        if (participants.hasNext()) {
+            EventLoop loop = host.getEventLoop();
+            loop.schedule(MAX_BATCH_WAIT, () -> batchEnd.complete(null));
+            loop.handleCompletion(batchEnd, _ -> log.runTask(() -> sendBatch(id, decision, participants)), _ -> {});
+        }
+    }
 
     /** Completes when a decision of {@code id} has been delivered, or after {@link #MAX_WAIT}. */
     CompletableFuture<Void> awaitDelivery(TransactionalId id) {

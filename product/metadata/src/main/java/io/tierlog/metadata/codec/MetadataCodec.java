@@ -1,9 +1,9 @@
 package io.tierlog.metadata.codec;
 
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -45,22 +45,22 @@ public final class MetadataCodec {
             @Nullable TailStream tailStream) {}
 
     /** Smile's end marker yields no token, on which Jackson's deserializers can loop forever inside a value. */
-private static final class CompleteValueParser extends JsonParserDelegate {
-CompleteValueParser(JsonParser parser) {
-super(parser);
-}
+    private static final class CompleteValueParser extends JsonParserDelegate {
+        CompleteValueParser(JsonParser parser) {
+            super(parser);
+        }
 
-@Override
-public @Nullable JsonToken nextToken() throws IOException {
-JsonToken token = delegate.nextToken();
-if (token == null && !delegate.getParsingContext().inRoot()) {
-throw new IOException("the value is incomplete");
-}
-return token;
-}
-}
+        @Override
+        public @Nullable JsonToken nextToken() throws IOException {
+            JsonToken token = delegate.nextToken();
+            if (token == null && !delegate.getParsingContext().inRoot()) {
+                throw new IOException("the value is incomplete");
+            }
+            return token;
+        }
+    }
 
-private MetadataCodec() {}
+    private MetadataCodec() {}
 
     public static byte[] encodeSnapshot(MetadataImage image) {
         return encodeValue(Snapshot.fromImage(image));
@@ -116,11 +116,10 @@ private MetadataCodec() {}
         }
     }
 
-    
-
     public static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        try (JsonParser parser = new CompleteValueParser(MAPPER.createParser(FORMAT.decode(bytes, type.getSimpleName()).payload()))) {
-T value = MAPPER.readValue(parser, type);
+        try (JsonParser parser = new CompleteValueParser(
+                MAPPER.createParser(FORMAT.decode(bytes, type.getSimpleName()).payload()))) {
+            T value = MAPPER.readValue(parser, type);
             if (value == null) {
                 throw new IOException("the value is null");
             }

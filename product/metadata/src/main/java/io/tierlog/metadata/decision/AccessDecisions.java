@@ -1,6 +1,7 @@
 package io.tierlog.metadata.decision;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.access.AccessControl;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,8 @@ final class AccessDecisions {
             validateText("server key", credential.serverKey(), Errors.UNACCEPTABLE_CREDENTIAL);
             requireCapacity(
                     "credentials",
-                    access.withCredential(identity, credential).credentials().size());
+                    access.withCredential(identity, credential),
+                    changed -> changed.credentials().size());
         } else if (!access.credentials().containsKey(identity)) {
             throw new RequestException(
                     Errors.RESOURCE_NOT_FOUND,
@@ -87,7 +90,9 @@ final class AccessDecisions {
         List<AclEntry> presentAcls =
                 removedAcls.stream().filter(access.acls()::contains).toList();
         requireCapacity(
-                "ACL bindings", access.withAcls(addedAcls, presentAcls).acls().size());
+                "ACL bindings",
+                access.withAcls(addedAcls, presentAcls),
+                changed -> changed.acls().size());
         entry.addRecord(new MetadataRecord.AclsChanged(List.copyOf(addedAcls), presentAcls));
     }
 
@@ -115,7 +120,9 @@ final class AccessDecisions {
         request.removedQuotas().forEach(quotas::remove);
         quotas.putAll(request.changedQuotas());
         requireCapacity(
-                "quota entities", access.withQuotas(entity, quotas).quotas().size());
+                "quota entities",
+                access.withQuotas(entity, quotas),
+                changed -> changed.quotas().size());
         if (!request.validateOnly()) {
             entry.addRecord(new MetadataRecord.QuotasChanged(entity, quotas));
         }
@@ -138,7 +145,17 @@ final class AccessDecisions {
         }
     }
 
-    private static void requireCapacity(String description, int entryCount) {
+    /** A change that adds no memory is allowed above the limit, which a broker with a smaller heap can have lowered. */
+    private void requireCapacity(String description, AccessControl changed, ToIntFunction<AccessControl> entryCounter) {
+        MetadataImage image = entry.getImage();
+        long maxBytes = MetadataLimits.computeMaxAccessControlBytes(image);
+        if (changed.sizeBytes() > Math.max(maxBytes, image.accessControl().sizeBytes())) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "The credentials, ACL bindings and quotas would take sizeBytes=%d on each broker; the limit is %d%s"
+                            .formatted(changed.sizeBytes(), maxBytes, MetadataLimits.describeHeapLimit(image)));
+        }
+        int entryCount = entryCounter.applyAsInt(changed);
         if (entryCount > MetadataLimits.MAX_ACCESS_CONTROL_ENTRIES) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,

@@ -60,7 +60,8 @@ final class BrokerDecisions {
                 start.shardCount(),
                 Status.ACTIVE,
                 previous != null && previous.drained(),
-                null)));
+                null,
+                start.heapBytes())));
 
         RestoreState restore = image.restoreState();
         ReplicaDirectory directory = new ReplicaDirectory(brokerId, start.directoryId());

@@ -86,7 +86,8 @@ public final class Restoration {
                 broker.shardCount(),
                 BrokerRegistration.Status.FENCED,
                 broker.drained(),
-                null);
+                null,
+                broker.heapBytes());
     }
 
     private static Topic restoreTopic(Topic topic, int generation) {

@@ -158,19 +158,20 @@ final class TopicDecisions {
         ClusterLoad load = obtainLoad();
         long partitionCount = (long) load.getPartitionCount() + addedCount;
         long replicaCount = load.getReplicaCount() + (long) addedCount * replicationFactor;
+        int maxPartitionCount = MetadataLimits.computeMaxPartitionCount(entry.getImage());
+        int maxReplicaCount = MetadataLimits.computeMaxReplicaCount(entry.getImage());
         // Otherwise a cluster at its limit could have no consumer group.
-        if (!policy.internal()
-                && (partitionCount > MetadataLimits.MAX_PARTITION_COUNT
-                        || replicaCount > MetadataLimits.MAX_REPLICA_COUNT)) {
+        if (!policy.internal() && (partitionCount > maxPartitionCount || replicaCount > maxReplicaCount)) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
-                    "With %d more partitions the cluster would have %d partitions and %d replicas; the limits are %d and %d. Deleted topics count until they are purged"
+                    "With %d more partitions the cluster would have %d partitions and %d replicas; the limits are %d and %d. Deleted topics count until they are purged%s"
                             .formatted(
                                     addedCount,
                                     partitionCount,
                                     replicaCount,
-                                    MetadataLimits.MAX_PARTITION_COUNT,
-                                    MetadataLimits.MAX_REPLICA_COUNT));
+                                    maxPartitionCount,
+                                    maxReplicaCount,
+                                    MetadataLimits.describeHeapLimit(entry.getImage())));
         }
         return (assignments.isEmpty()
                         ? new ReplicaPlacer(entry.getImage(), load, existingPartitions)

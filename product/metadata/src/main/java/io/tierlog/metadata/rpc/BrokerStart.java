@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId the cluster to which its data directory belongs, or null for a new directory
  * @param startId identifies the process
  * @param allReplicasDamaged any replica may have lost synced records
+ * @param heapBytes the heap of the process, or 0 if it is unknown
  */
 public record BrokerStart(
         @Nullable UUID clusterId,
@@ -21,8 +22,9 @@ public record BrokerStart(
         Endpoint replicationAddress,
         @Nullable String rack,
         int shardCount,
-        boolean allReplicasDamaged) {
-    /** Creates the start of a broker without an external listener. */
+        boolean allReplicasDamaged,
+        long heapBytes) {
+    /** Creates the start of a broker without an external listener, whose heap is unknown. */
     public BrokerStart(
             @Nullable UUID clusterId,
             int brokerId,
@@ -43,6 +45,7 @@ public record BrokerStart(
                 replicationAddress,
                 rack,
                 shardCount,
-                allReplicasDamaged);
+                allReplicasDamaged,
+                0);
     }
 }

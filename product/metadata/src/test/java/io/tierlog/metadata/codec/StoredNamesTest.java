@@ -1,15 +1,12 @@
 package io.tierlog.metadata.codec;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.tierlog.common.format.BlobFormat;
-import org.junit.jupiter.api.Timeout;
-import java.util.Arrays;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.common.format.BlobFormat;
 import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
@@ -20,12 +17,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -50,9 +49,9 @@ class StoredNamesTest {
 
     record Nested(Extended first, List<Extended> others) {}
 
-record AllOptional(@AddedField int count, @AddedField long size) {}
+    record AllOptional(@AddedField int count, @AddedField long size) {}
 
-record ExtendedWithoutDefault(int count, String name) {}
+    record ExtendedWithoutDefault(int count, String name) {}
 
     static List<Path> listReleases() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("src/test/resources/stored-names"))) {
@@ -95,22 +94,27 @@ record ExtendedWithoutDefault(int count, String name) {}
     }
 
     @Test
-@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-void finishesDecodingWithAnEndMarkerAtAnyIndex() throws IOException {
-BlobFormat format = new BlobFormat("Metadata", 0x544C4D44, 2);
-Extended value = new Extended(7, 1, true, List.of("a"), new TreeMap<>(Map.of(1, 2L)), null, 5L);
-byte[] payload = format.decode(MetadataCodec.encodeValue(new Nested(value, List.of(value))), "value").payload();
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void finishesDecodingWithAnEndMarkerAtAnyIndex() throws IOException {
+        BlobFormat format = new BlobFormat("Metadata", 0x544C4D44, 2);
+        Extended value = new Extended(7, 1, true, List.of("a"), new TreeMap<>(Map.of(1, 2L)), null, 5L);
+        byte[] payload = format.decode(MetadataCodec.encodeValue(new Nested(value, List.of(value))), "value")
+                .payload();
 
-for (int index = 0; index < payload.length; index++) {
-byte[] damaged = payload.clone();
-damaged[index] = (byte) 0xFF;
-for (Class<?> type : List.of(Nested.class, Original.class, Extended.class, AllOptional.class)) {
-assertThat(Optional.ofNullable(catchThrowable(() -> MetadataCodec.decodeValue(format.encode(damaged), type))).stream()).allMatch(failure -> failure instanceof IllegalArgumentException);
-}
-}
-}
+        for (int index = 0; index < payload.length; index++) {
+            byte[] damaged = payload.clone();
+            damaged[index] = (byte) 0xFF;
+            for (Class<?> type : List.of(Nested.class, Original.class, Extended.class, AllOptional.class)) {
+                assertThat(Optional.ofNullable(
+                                catchThrowable(() -> MetadataCodec.decodeValue(format.encode(damaged), type)))
+                                .stream())
+                        .allMatch(failure -> failure instanceof IllegalArgumentException);
+            }
+        }
+    }
 
-@Test void refusesAMissingFieldWithoutADefault() {
+    @Test
+    void refusesAMissingFieldWithoutADefault() {
         byte[] encoded = MetadataCodec.encodeValue(new Original(7));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> MetadataCodec.decodeValue(encoded, ExtendedWithoutDefault.class))

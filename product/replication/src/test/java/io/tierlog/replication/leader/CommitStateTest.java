@@ -338,7 +338,8 @@ class CommitStateTest {
                 1,
                 statuses.getOrDefault(brokerId, BrokerRegistration.Status.ACTIVE),
                 false,
-                brokerId == demotedBrokerId ? DemotionCause.SLOW_DISK : null);
+                brokerId == demotedBrokerId ? DemotionCause.SLOW_DISK : null,
+                0);
     }
 
     private PartitionState createState(String isr, boolean fullyUploaded, int leaderEpoch) {

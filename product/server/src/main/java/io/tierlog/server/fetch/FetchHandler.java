@@ -18,6 +18,7 @@ import io.tierlog.server.session.ClientQuotas;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -38,16 +39,20 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
     private static final int MAX_CHECKED_TOPIC_COUNT = 4096;
     private static final int MAX_WAIT_MS = 300_000;
 
-    /** Beyond this many partitions in the shard's sessions and waiting fetches, a fetch gets no session and does not wait. */
-    private static final int MAX_TRACKED_PARTITIONS = 500_000;
+    /** The heap of this many partitions is covered by that of their connection. */
+    private static final int MAX_UNTHROTTLED_PARTITION_COUNT = 16;
+
+    private static final int THROTTLE_TIME_MS = 100;
 
     private final ShardMetadata metadata;
     private final ReadService readService;
     private final ClientQuotas quotas;
-    private int trackedPartitionCount;
+    private final FetchSessionBudget budget;
     private int lastSessionId;
 
-    public FetchHandler(ShardMetadata metadata, ReadService readService, ClientQuotas quotas) {
+    public FetchHandler(
+            ShardMetadata metadata, ReadService readService, ClientQuotas quotas, FetchSessionBudget budget) {
+        this.budget = budget;
         this.metadata = metadata;
         this.readService = readService;
         this.quotas = quotas;
@@ -56,25 +61,51 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
     @Override
     public CompletableFuture<FetchResponseData> handleRequest(RequestContext context, FetchRequest request) {
         FetchRequestData data = request.data();
+        int partitionCount = countPartitions(data);
+        // An incremental fetch mostly names partitions that its session already has.
+        if (partitionCount > (isIncremental(data) ? Slices.SLICE_LENGTH : MAX_UNTHROTTLED_PARTITION_COUNT)
+                && budget.isExhausted()) {
+            // Clients know an empty response with a throttle time from quotas, and then repeat all of their partitions.
+            context.connection().replaceShardState(null);
+            context.connection().throttleRequests(THROTTLE_TIME_MS);
+            return CompletableFuture.completedFuture(new FetchResponseData().setThrottleTimeMs(THROTTLE_TIME_MS));
+        }
+        budget.addPartitions(partitionCount);
         boolean usesTopicIds = usesTopicIds(context);
         return metadata.refreshImageUnless(
                         // With many topics, a refresh costs the shard less than the lookups.
                         image -> data.topics().size() <= MAX_CHECKED_TOPIC_COUNT
                                 && data.topics().stream().allMatch(topic -> hasPartitions(image, topic, usesTopicIds)))
-                .thenCompose(image -> startFetch(context, data, image));
+                .thenCompose(image -> updateSession(context, data, image))
+                .whenComplete((_, _) -> budget.addPartitions(-partitionCount))
+                .thenCompose(Supplier::get);
     }
 
-    private CompletableFuture<FetchResponseData> startFetch(
+    private static int countPartitions(FetchRequestData request) {
+        int count = 0;
+        for (FetchTopic topic : request.topics()) {
+            count += topic.partitions().size();
+        }
+        return count;
+    }
+
+    private static boolean isIncremental(FetchRequestData request) {
+        return request.sessionEpoch() != FetchMetadata.INITIAL_EPOCH
+                && request.sessionEpoch() != FetchMetadata.FINAL_EPOCH;
+    }
+
+    /** Applies the partitions of {@code request} to its session, and returns the operation that reads them. */
+    private CompletableFuture<Supplier<CompletableFuture<FetchResponseData>>> updateSession(
             RequestContext context, FetchRequestData request, MetadataImage image) {
         if (context.connection().isClosed()) {
-            return CompletableFuture.completedFuture(new FetchResponseData());
+            return CompletableFuture.completedFuture(FetchHandler::createEmptyResponse);
         }
         FetchSession session = openSession(context, request);
         FetchResponseBuilder builder = new FetchResponseBuilder(
                 context.getVersion(),
                 request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
                 context.connection().isExternal());
-        CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
+        CompletableFuture<Supplier<CompletableFuture<FetchResponseData>>> result = new CompletableFuture<>();
         // A closed connection has closed its session, which must then get no further partition.
         Slices.visitElements(
                 context.loop(),
@@ -86,24 +117,28 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 },
                 () -> {
                     if (context.connection().isClosed()) {
-                        response.complete(new FetchResponseData());
+                        result.complete(FetchHandler::createEmptyResponse);
                     } else {
                         removePartitions(session, request, image, context);
-                        readRecords(context, request, image, session, builder, response);
+                        result.complete(() -> readRecords(context, request, image, session, builder));
                     }
                 });
-        return response;
+        return result;
     }
 
-    private void readRecords(
+    private static CompletableFuture<FetchResponseData> createEmptyResponse() {
+        return CompletableFuture.completedFuture(new FetchResponseData());
+    }
+
+    private CompletableFuture<FetchResponseData> readRecords(
             RequestContext context,
             FetchRequestData request,
             MetadataImage image,
             FetchSession session,
-            FetchResponseBuilder builder,
-            CompletableFuture<FetchResponseData> response) {
+            FetchResponseBuilder builder) {
+        CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
         ClientQuotas.Account quota = findQuota(context, image);
-        boolean withinLimit = trackedPartitionCount <= MAX_TRACKED_PARTITIONS;
+        boolean withinLimit = budget.allowsSessions();
         session.getReader()
                 .fetchRecords(
                         createOptions(context, request, quota, withinLimit && !builder.hasRefusedPartition()),
@@ -113,9 +148,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                                 read -> builder.addRead(
                                         session.getTopicName(read.partitionId().topicId()), read, metadata.getImage()),
                                 () -> {
-                                    // A session has only readable partitions. After its end, the client repeats all of
-                                    // its
-                                    // partitions.
+                                    // A session has only readable partitions. After its end, the client repeats all.
                                     boolean keepSession = request.sessionEpoch() != FetchMetadata.FINAL_EPOCH
                                             && withinLimit
                                             && !builder.hasRefusedPartition()
@@ -133,12 +166,12 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                                                             : FetchMetadata.INVALID_SESSION_ID)
                                             .setThrottleTimeMs(throttleTimeMs));
                                 }));
+        return response;
     }
 
     private FetchSession openSession(RequestContext context, FetchRequestData request) {
         ClientConnection connection = context.connection();
-        if (request.sessionEpoch() != FetchMetadata.INITIAL_EPOCH
-                && request.sessionEpoch() != FetchMetadata.FINAL_EPOCH) {
+        if (isIncremental(request)) {
             if (!(connection.getShardState() instanceof FetchSession session)
                     || session.getSessionId() != request.sessionId()) {
                 throw new RequestException(
@@ -159,8 +192,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 + context.header().clientId();
         ReadSession reader = readService.openReadSession(
                 new ReadClient(connection.getRemoteAddress().toString(), shareKey));
-        FetchSession session = new FetchSession(
-                lastSessionId, usesTopicIds(context), reader, change -> trackedPartitionCount += change);
+        FetchSession session = new FetchSession(lastSessionId, usesTopicIds(context), reader, budget::addPartitions);
         connection.replaceShardState(session);
         return session;
     }

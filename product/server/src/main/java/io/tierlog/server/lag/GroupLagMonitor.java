@@ -1,6 +1,5 @@
 package io.tierlog.server.lag;
 
-import io.tierlog.broker.LogService;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,7 +28,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 
 /**
  * Samples the lag of the groups that one broker coordinates, one group at a time. The end offsets come from the metadata,
- * so no other broker is asked. Thread-safe; the sampling runs on the shard of its log service.
+ * so no other broker is asked. Thread-safe; the sampling has its own event loop, since it visits every partition.
  */
 public final class GroupLagMonitor {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(10);
@@ -40,16 +40,17 @@ public final class GroupLagMonitor {
     private static final Comparator<GroupLag> BY_RECORD_COUNT = Comparator.comparingLong(GroupLag::recordCount);
 
     private final NodeEnvironment environment;
-    private final LogService logService;
+    private final Supplier<MetadataImage> imageSupplier;
     private final EventLoop loop;
     private final GroupCoordinator coordinator;
     private final EndOffsetHistory history = new EndOffsetHistory();
     private volatile List<GroupLag> lags = List.of();
 
-    public GroupLagMonitor(NodeEnvironment environment, LogService logService, GroupCoordinator coordinator) {
+    public GroupLagMonitor(
+            NodeEnvironment environment, Supplier<MetadataImage> imageSupplier, GroupCoordinator coordinator) {
         this.environment = environment;
-        this.logService = logService;
-        this.loop = logService.getEventLoop();
+        this.imageSupplier = imageSupplier;
+        this.loop = environment.threads().createEventLoop("group-lag");
         this.coordinator = coordinator;
         registerGauges("group_lag_records", "Records of a topic after the committed offsets of a group", lag ->
                 (double) lag.recordCount());
@@ -80,7 +81,7 @@ public final class GroupLagMonitor {
     }
 
     private void startSample() {
-        MetadataImage image = logService.getImage();
+        MetadataImage image = imageSupplier.get();
         Map<UUID, long[]> endOffsets = new HashMap<>();
         for (Topic topic : image.topics().values()) {
             endOffsets.put(
@@ -120,7 +121,7 @@ public final class GroupLagMonitor {
     }
 
     private void addLag(String groupId, OffsetFetchResponseTopics offsets, Queue<GroupLag> sample) {
-        MetadataImage image = logService.getImage();
+        MetadataImage image = imageSupplier.get();
         Topic topic = image.getTopic(offsets.name());
         if (topic == null) {
             return;

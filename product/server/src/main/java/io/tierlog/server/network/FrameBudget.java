@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
  * <p>Three quarters are reserved for whole frames, in arrival order. Such a frame needs no further memory, so this pool
  * always drains, however slowly. The last quarter is reserved in steps as bytes arrive and has no queue. Slow frames may
  * fill only a part of it, so fast clients do not wait behind them. See journal/slow-clients.md.
+ *
+ * <p>Each open connection takes the input that it may read without a reservation from the pool for whole frames.
  */
 final class FrameBudget {
     /** What is known about the sender of a frame, and the eighths of the incremental pool that such frames may fill. */
@@ -37,6 +39,7 @@ final class FrameBudget {
     private final LinkedHashSet<Reservation> queue = new LinkedHashSet<>();
     private long wholeBytes;
     private long incrementalBytes;
+    private long connectionBytes;
 
     FrameBudget(long limitBytes) {
         this.incrementalLimitBytes = limitBytes / 4;
@@ -85,6 +88,16 @@ final class FrameBudget {
         incrementalBytes -= reservation.incrementalBytes;
         reservation.wholeBytes = 0;
         reservation.incrementalBytes = 0;
+        admitQueuedFrames();
+    }
+
+    /** Changes the memory that the open connections may fill without a reservation. */
+    synchronized void addConnectionBytes(int deltaBytes) {
+        connectionBytes += deltaBytes;
+        admitQueuedFrames();
+    }
+
+    private void admitQueuedFrames() {
         while (!queue.isEmpty() && hasSpace(queue.getFirst().queuedBytes)) {
             Reservation next = queue.removeFirst();
             admitFrame(next, next.queuedBytes);
@@ -94,7 +107,9 @@ final class FrameBudget {
 
     /** Returns whether frames wait for memory, or soon will. */
     synchronized boolean isExhausted() {
-        return !queue.isEmpty() || wholeBytes >= wholeLimitBytes || incrementalBytes > incrementalLimitBytes / 2;
+        return !queue.isEmpty()
+                || wholeBytes + connectionBytes >= wholeLimitBytes
+                || incrementalBytes > incrementalLimitBytes / 2;
     }
 
     synchronized long getUsedBytes() {
@@ -107,7 +122,7 @@ final class FrameBudget {
 
     /** A frame that exceeds the pool is admitted alone. */
     private boolean hasSpace(int frameBytes) {
-        return wholeBytes == 0 || wholeBytes + frameBytes <= wholeLimitBytes;
+        return wholeBytes == 0 || wholeBytes + connectionBytes + frameBytes <= wholeLimitBytes;
     }
 
     private void admitFrame(Reservation reservation, int frameBytes) {

@@ -21,7 +21,7 @@ final class FrameReader {
     static final int SMALL_FRAME_BYTES = FrameAdmission.SMALL_FRAME_BYTES;
 
     /** Space behind a frame for the start of the next. A read that leaves part of it empty shows that the socket is drained. */
-    private static final int LOOKAHEAD_BYTES = 256;
+    static final int LOOKAHEAD_BYTES = 256;
 
     private static final int LARGE_FRAME_BYTES = 64 << 10;
     private static final int MIN_FRAME_BYTES = 8;

@@ -44,6 +44,7 @@ public final class KafkaListener implements AutoCloseable {
     private final ByteBufAllocator allocator;
     private final EventLoop acceptorLoop;
     private final int shardCount;
+    private final FrameBudget frameBudget;
 
     /** The shards, followed by their connection loops. */
     private final List<ListenerShard> shards = new ArrayList<>();
@@ -65,7 +66,7 @@ public final class KafkaListener implements AutoCloseable {
         this.allocator = environment.allocator();
         this.acceptorLoop = environment.threads().createEventLoop("client-acceptor");
         this.shardCount = requestShards.size();
-        FrameBudget frameBudget = new FrameBudget(config.maxFrameBytes());
+        this.frameBudget = new FrameBudget(config.maxFrameBytes());
         ResponseBudget responseBudget = new ResponseBudget(config.maxUnwrittenBytes());
         for (Shard shard :
                 Stream.concat(requestShards.stream(), connectionLoops.stream()).toList()) {
@@ -88,7 +89,7 @@ public final class KafkaListener implements AutoCloseable {
                     new TlsHandshake.Loop(loop, tls, new PendingLogins(security, environment.clock()), metrics));
             handshakeLoops.getLast().start(config.getSweepInterval());
         }
-        registerGauges(environment.metrics(), frameBudget, responseBudget);
+        registerGauges(environment.metrics(), responseBudget);
     }
 
     /**
@@ -129,7 +130,7 @@ public final class KafkaListener implements AutoCloseable {
         }
     }
 
-    private void registerGauges(Metrics registry, FrameBudget frameBudget, ResponseBudget responseBudget) {
+    private void registerGauges(Metrics registry, ResponseBudget responseBudget) {
         registry.registerGauge("client_connections", "Open client connections", connectionCount::get);
         registry.registerGauge(
                 ListenerMetrics.REQUEST_BYTES_NAME, ListenerMetrics.REQUEST_BYTES_HELP, frameBudget::getUsedBytes);
@@ -183,10 +184,14 @@ public final class KafkaListener implements AutoCloseable {
             }
             atLimit = false;
             connectionCount.incrementAndGet();
+            frameBudget.addConnectionBytes(config.connectionInputBytes());
             channel.config().setAllocator(allocator);
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-            channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+            channel.closeFuture().addListener(_ -> {
+                connectionCount.decrementAndGet();
+                frameBudget.addConnectionBytes(-config.connectionInputBytes());
+            });
             ListenerShard shard = shards.get(nextShardIndex);
             ClientConnection connection =
                     new ClientConnection(channel, (InetSocketAddress) channel.remoteAddress(), external, shard);

@@ -8,6 +8,7 @@ import java.time.Duration;
  * The limits of the client listeners.
  *
  * @param maxConnections further connections are closed at once
+ * @param connectionInputBytes what a connection may read without a reservation; it is charged to {@code maxFrameBytes}
  * @param maxFrameBytes for the broker: frames that take several reads, until their response; see {@link FrameBudget}
  * @param maxRequestBytes for each event loop: all other input and Produce requests in flight; at the limit, connections
  *     with a request in flight are not read
@@ -19,6 +20,7 @@ import java.time.Duration;
  */
 public record ListenerConfig(
         int maxConnections,
+        int connectionInputBytes,
         FrameLimits frameLimits,
         ConnectionLimits connectionLimits,
         long maxFrameBytes,
@@ -27,6 +29,9 @@ public record ListenerConfig(
         Duration stallTimeout,
         Duration idleTimeout) {
     private static final int SWEEPS_PER_STALL_TIMEOUT = 20;
+
+    /** An incomplete TLS record: 16 KiB, its header and its authentication tag. */
+    private static final int TLS_RECORD_BYTES = (16 << 10) + 768;
 
     /**
      * The request sizes above which a connection is closed.
@@ -45,17 +50,21 @@ public record ListenerConfig(
     public record ConnectionLimits(int maxRequestCount, int maxRequestBytes, int maxUnwrittenBytes) {}
 
     /** Returns the limits within the client shares of {@code budget}, for {@code loopCount} event loops. */
-    public static ListenerConfig createDefault(int loopCount, ProcessBudget budget) {
+    public static ListenerConfig createDefault(int loopCount, ProcessBudget budget, boolean usesTls) {
         long requestBytes = budget.direct().requestBytes();
+        long maxFrameBytes = requestBytes / 8 * 7;
+        int connectionInputBytes =
+                FrameReader.SMALL_FRAME_BYTES + FrameReader.LOOKAHEAD_BYTES + (usesTls ? TLS_RECORD_BYTES : 0);
         return new ListenerConfig(
-                budget.descriptors().clientConnections(),
+                (int) Math.min(budget.descriptors().clientConnections(), maxFrameBytes / 2 / connectionInputBytes),
+                connectionInputBytes,
                 new FrameLimits(
                         /* maxProduceBytes= */ 4 * TopicConfig.MAX_MESSAGE_BYTES_LIMIT, /* maxOtherBytes= */ 8 << 20),
                 new ConnectionLimits(
                         /* maxRequestCount= */ 1024,
                         /* maxRequestBytes= */ 16 << 20,
                         /* maxUnwrittenBytes= */ 256 << 10),
-                /* maxFrameBytes= */ requestBytes / 8 * 7,
+                maxFrameBytes,
                 /* maxRequestBytes= */ requestBytes / 8 / loopCount,
                 /* maxUnwrittenBytes= */ budget.direct().fetchBytes() * 2 / 3,
                 /* stallTimeout= */ Duration.ofSeconds(10),

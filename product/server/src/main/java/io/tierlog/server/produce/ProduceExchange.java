@@ -190,7 +190,10 @@ public final class ProduceExchange extends Exchange {
         CompletableFuture<Boolean> completion = new CompletableFuture<>();
         sliceCompletion = completion;
         // Even a slice that has been refused completely lets the loop poll its sockets.
-metadata.getEventLoop().schedule(pendingCount == unstartedCount ? Duration.ZERO : MAX_SLICE_WAIT, () -> completion.complete(false));
+        metadata.getEventLoop()
+                .schedule(
+                        pendingCount == unstartedCount ? Duration.ZERO : MAX_SLICE_WAIT,
+                        () -> completion.complete(false));
         return completion;
     }
 

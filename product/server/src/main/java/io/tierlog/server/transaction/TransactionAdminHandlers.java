@@ -71,7 +71,9 @@ public final class TransactionAdminHandlers {
                     () -> {
                         context.getPermissions().requireTransactionalId(transactionalId, AclOperation.DESCRIBE);
                         // The description of many partitions must not run on the coordinator's shard.
-return transactions.describeTransaction(transactionalId).thenApplyAsync(summary -> summary, context.loop());
+                        return transactions
+                                .describeTransaction(transactionalId)
+                                .thenApplyAsync(summary -> summary, context.loop());
                     },
                     summary -> fillDescription(context.getPermissions(), summary, result),
                     (code, _) -> result.setErrorCode(code));

@@ -35,6 +35,20 @@ class FrameAdmissionTest implements Clock, EventLoop {
     }
 
     @Test
+    void admitsAQueuedFrameWhenConnectionsReleaseTheirInputMemory() {
+        budget.addConnectionBytes(11 * FRAME_BYTES);
+        assertThat(budget.tryReserveFrame(new FrameBudget.Reservation(), FRAME_BYTES))
+                .isTrue();
+        assertThat(budget.reserveFrame(new FrameBudget.Reservation(), FRAME_BYTES, () -> {}))
+                .isFalse();
+
+        budget.addConnectionBytes(-FRAME_BYTES);
+
+        assertThat(budget.getQueuedFrameCount()).isZero();
+        assertThat(budget.getUsedBytes()).isEqualTo(2L * FRAME_BYTES);
+    }
+
+    @Test
     void pausesReadsOnlyWhileALinkIsSlowAndItsFrameIsFarFromComplete() {
         FrameAdmission admission = createAdmission();
         admission.reserveCapacity(8 * FRAME_BYTES, FRAME_BYTES);

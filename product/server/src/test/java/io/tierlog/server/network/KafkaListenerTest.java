@@ -434,6 +434,7 @@ class KafkaListenerTest {
     private static ListenerConfig createConfig(Duration idleTimeout) {
         return new ListenerConfig(
                 MAX_CONNECTIONS,
+                FrameReader.SMALL_FRAME_BYTES,
                 new ListenerConfig.FrameLimits(/* maxProduceBytes= */ 8 << 20, /* maxOtherBytes= */ 1_200_000),
                 new ListenerConfig.ConnectionLimits(
                         MAX_CONNECTION_REQUESTS, /* maxRequestBytes= */ 4 << 20, /* maxUnwrittenBytes= */ 256 << 10),

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.NodeEnvironment;
@@ -21,9 +22,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProducerTableTest {
     private static final long EXPIRATION_MS = 1000;
@@ -210,6 +214,49 @@ class ProducerTableTest {
         assertThat(checkSequence(1, 0, 100, 1)).isNull();
         assertThat(LongStream.range(90_000, 100_000)).allMatch(log.table::containsProducer);
         assertThat(smallLog.table.containsProducer(1)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1024,2,1500000", "4096,8,6000000"})
+    void keepsTheDocumentedNumberOfBatchesOfABroker(long memoryMib, int shardCount, int documentedCount)
+            throws IOException {
+        long budgetBytes = ProcessBudget.divideLimits(
+                        (memoryMib << 20) * 5 / 8, (memoryMib << 20) * 3 / 8, 20_000, shardCount)
+                .heap()
+                .producerStateBytes();
+        ShardProducers shard = new ShardProducers(
+                environment.threads().createEventLoop("budgeted"),
+                Duration.ofDays(1),
+                budgetBytes / shardCount,
+                environment.metrics());
+        List<Log> logs = IntStream.range(0, 25).mapToObj(Log::new).toList();
+        int producerCount = documentedCount / shardCount / logs.size();
+
+        addProducers(shard, logs, producerCount * 9 / 10);
+        for (Log filled : logs) {
+            ProducerTable restored = ProducerCodec.decodeSnapshot(filled.encodeSnapshot(filled.endOffset))
+                    .table();
+            assertThat(LongStream.range(0, filled.endOffset).allMatch(restored::containsProducer))
+                    .isTrue();
+        }
+
+        addProducers(shard, logs, producerCount * 3 / 2);
+        assertThat(shard.getTotalBytes()).isLessThanOrEqualTo(budgetBytes / shardCount * 3 / 4);
+        assertThat(logs)
+                .allMatch(filled -> filled.table.containsProducer(filled.endOffset - 1))
+                .anyMatch(filled -> !filled.table.containsProducer(0));
+    }
+
+    /** Appends one batch of each further producer to each log, until it has {@code producerCount}. */
+    private static void addProducers(ShardProducers shard, List<Log> logs, int producerCount) {
+        ByteBuf batch = TestBatches.createProducerBatch(0, 0, 0, 1);
+        for (long id = logs.getFirst().endOffset; id < producerCount; id++) {
+            for (Log filled : logs) {
+                shard.addBatch(filled, batch.setLong(0, id).setLong(43, id), 0);
+                filled.endOffset = id + 1;
+                filled.highWatermark = id + 1;
+            }
+        }
     }
 
     @Test

@@ -136,7 +136,8 @@ public final class SimulatedBroker {
                         .limitToCapacity(capacityBytes.orElse(Long.MAX_VALUE)),
                 TinyConfigs.createTieringConfig(
                         DATA_DIRECTORY, capacityBytes, new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
-                32 << 10);
+                32 << 10,
+                /* heapBytes= */ 0);
         try {
             Broker started = Broker.start(
                     environment, config, simulation.getObjectStore().createClient(node));

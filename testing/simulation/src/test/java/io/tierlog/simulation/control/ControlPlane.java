@@ -121,7 +121,8 @@ final class ControlPlane {
                 null,
                 new Endpoint(node.getName(), 2),
                 null,
-                1);
+                1,
+                0);
         broker.client = new MetadataClient(
                 environment, config, (image, _, brokerEpoch) -> broker.recordImage(image, brokerEpoch), _ -> {});
         broker.client.start();

@@ -38,7 +38,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +80,15 @@ class NodeTransportTest {
             NodeEnvironment client = createNode(SECRET, encrypted);
             Conditions.waitUntil("the node connects", () -> exchangeFrames(client, address));
         }
+    }
+
+    @Test
+    void carriesTheLargestFrameAndClosesTheConnectionOfALargerOne() throws Exception {
+        Endpoint address = startEchoService(createNode(SECRET, false));
+        NodeEnvironment client = createNode(SECRET, false);
+
+        Conditions.waitUntil("the largest frame returns", () -> exchangeFrames(client, address, List.of(128 << 20)));
+        assertThat(exchangeFrames(client, address, List.of((128 << 20) + 1))).isFalse();
     }
 
     @Test
@@ -221,7 +229,12 @@ class NodeTransportTest {
 
     /** Returns whether frames of several sizes come back unchanged, or false if the connection closes. */
     private static boolean exchangeFrames(NodeEnvironment node, Endpoint address) throws InterruptedException {
-        List<byte[]> frames = Stream.of(1, 20_000, 3 << 20, 7).map(byte[]::new).toList();
+        return exchangeFrames(node, address, List.of(1, 20_000, 3 << 20, 7));
+    }
+
+    private static boolean exchangeFrames(NodeEnvironment node, Endpoint address, List<Integer> frameSizes)
+            throws InterruptedException {
+        List<byte[]> frames = frameSizes.stream().map(byte[]::new).toList();
         frames.forEach(new Random(1)::nextBytes);
         var replies = new LinkedBlockingQueue<Optional<byte[]>>();
         EventLoop loop = node.threads().createEventLoop("client");

@@ -65,7 +65,7 @@ class TlsListenerTest {
                 new Endpoint("127.0.0.1", addResource(PortRange.reserveRange()).getBasePort());
         addResource(KafkaListener.start(
                 environment,
-                ListenerConfig.createDefault(1, ProcessBudget.divideLimits(2560L << 20, 1536L << 20, 20_000, 1)),
+                ListenerConfig.createDefault(1, ProcessBudget.divideLimits(2560L << 20, 1536L << 20, 20_000, 1), true),
                 ListenerSecurity.createDefault(security.tls(), null),
                 address,
                 null,
