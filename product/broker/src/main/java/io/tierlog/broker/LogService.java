@@ -96,6 +96,9 @@ public interface LogService extends ReadService {
      */
     CompletableFuture<Void> flushPartition(PartitionId partitionId, boolean stopWrites, int timeoutMs);
 
+    /** Completes when every record that was committed before the call is in the bucket, in a tail object or a segment. */
+    CompletableFuture<Long> awaitBucket(PartitionId partitionId, int leaderEpoch, int timeoutMs);
+
     /** Returns where the local replica, leader or not, finds {@code offset}. The future may also fail with an IOException. */
     CompletableFuture<OffsetLocation> locateOffset(PartitionId partitionId, long offset);
 

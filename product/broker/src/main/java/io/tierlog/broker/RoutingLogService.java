@@ -228,6 +228,16 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<Long> awaitBucket(PartitionId partitionId, int leaderEpoch, int timeoutMs) {
+        return runLeaderRequest(
+                partitionId,
+                leaderEpoch,
+                timeoutMs,
+                request -> LogAdministration.awaitBucket(
+                        request, getOwner(partitionId).getReplica(partitionId).requireWriter(leaderEpoch), timeoutMs));
+    }
+
+    @Override
     public CompletableFuture<OffsetLocation> locateOffset(PartitionId partitionId, long offset) {
         Shard owner = getOwner(partitionId);
         return owner.callOnShard(

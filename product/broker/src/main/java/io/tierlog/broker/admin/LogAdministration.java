@@ -9,7 +9,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's part of DeleteRecords and of {@code flush}. */
+/** The leader's part of DeleteRecords, of {@code flush} and of a wait for the bucket. */
 public final class LogAdministration {
     private LogAdministration() {}
 
@@ -33,6 +33,15 @@ public final class LogAdministration {
                         partition.getPartitionId(), partition.getState().leaderEpoch(), logStartOffset, -1);
                 request.awaitController(requester == null ? change : change.withRequester(requester), respond);
             }
+        });
+    }
+
+    /** Completes {@code request} with the high watermark of the call once the bucket has the records below it. */
+    public static void awaitBucket(LeaderRequest<Long> request, PartitionWriter writer, int timeoutMs) {
+        request.awaitConfirmation(() -> {
+            long highWatermark = request.getPartition().getRecords().getHighWatermark();
+            request.awaitFuture(
+                    writer.awaitBucket(highWatermark, timeoutMs), _ -> request.completeRequest(highWatermark));
         });
     }
 

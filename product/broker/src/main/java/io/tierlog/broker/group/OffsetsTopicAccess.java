@@ -135,7 +135,7 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
 
     @Override
     public CompletableFuture<?> awaitUpload(Leadership leadership) {
-        return logService.flushPartition(leadership.partitionId(), false, TIMEOUT_MS);
+        return logService.awaitBucket(leadership.partitionId(), leadership.leaderEpoch(), TIMEOUT_MS);
     }
 
     @Override

@@ -131,8 +131,7 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
     @Override
     public boolean precedesLostTail(long producerId) {
         return getFirstOffset(producerId) < partition.getRemoteLog().findLostEndOffset()
-                && !Boolean.parseBoolean(
-                        partition.getTopic().config().explicitSettings().get("remote.ack.enable"));
+                && !partition.getTopic().config().remoteAckEnabled();
     }
 
     @Override

@@ -409,7 +409,7 @@ public final class TransactionCoordinator {
     private boolean hasRemoteAck(PartitionId partitionId) {
         Topic topic = host.getImage().getTopic(partitionId.topicId());
         return topic != null
-                && Boolean.parseBoolean(topic.config().explicitSettings().get("remote.ack.enable"));
+                && topic.config().remoteAckEnabled();
     }
 
     private boolean isOffsetsPartition(PartitionId partitionId) {

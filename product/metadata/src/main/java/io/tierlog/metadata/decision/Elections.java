@@ -1,5 +1,6 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.metadata.Topic;
 import static io.tierlog.metadata.PartitionState.NO_LEADER;
 import static io.tierlog.metadata.decision.BrokerIds.concatenateLists;
 import static io.tierlog.metadata.decision.BrokerIds.removeIds;
@@ -214,9 +215,17 @@ final class Elections {
         }
     }
 
+    /** The offsets topic holds the decisions of the transactions on topics with {@code remote.ack.enable}. */
+    private boolean hasRemoteAcknowledgements(Topic topic) {
+        return topic.name().equals(Topic.OFFSETS_TOPIC_NAME)
+                ? entry.getImage().topics().values().stream()
+                        .anyMatch(other -> other.config().remoteAckEnabled())
+                : topic.config().remoteAckEnabled();
+    }
+
     private void electFromReports(PartitionChange change) {
         // Every disk may be rolled back, and only the bucket then shows what was acknowledged.
-        if (entry.requireTopic(change.getPartitionId().topicId()).config().remoteAckEnabled()
+        if (hasRemoteAcknowledgements(entry.requireTopic(change.getPartitionId().topicId()))
                 && (entry.listReports(change.getPartitionId()).isEmpty()
                         || !new TailDecisions(entry).abandonStreams(change.getPartitionId()))) {
             return;

@@ -105,7 +105,9 @@ public final class Workload {
                             "local.retention.ms",
                             cluster.chooseElement(List.of("1", "2000")),
                             "retention.ms",
-                            "-1"));
+                            "-1",
+                            "remote.ack.enable",
+                            settings.getOrDefault("remote.ack.enable", "false")));
             transactions.startClients();
         }
         produceInterval = Duration.ofMillis((long) cluster.chooseElement(List.of(40, 150, 600)) * partitionCount);
