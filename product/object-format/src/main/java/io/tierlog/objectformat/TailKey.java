@@ -19,6 +19,11 @@ public record TailKey(UUID clusterId, long streamId, long sequence) {
         return String.format(Locale.ROOT, "%s%016d_", formatClusterPrefix(clusterId), streamId);
     }
 
+    /** Returns the key of the empty object with which brokers check that the store enforces conditional writes. */
+    public static String formatProbeKey(UUID clusterId) {
+        return formatClusterPrefix(clusterId) + "probe";
+    }
+
     /** Returns the fields of {@code key}, or null if {@link #formatKey} cannot have produced it. */
     public static @Nullable TailKey parseKey(String key) {
         Matcher matcher = KEY_PATTERN.matcher(key);

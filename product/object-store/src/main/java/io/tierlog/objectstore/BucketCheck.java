@@ -84,7 +84,7 @@ public final class BucketCheck {
         if (store.putObjectIfAbsent(key, ByteBuffer.wrap(CONTENT)).join()) {
             problems.add(new Problem(
                     Severity.WARNING,
-                    "The store ignores If-None-Match on PUT; restore needs conditional writes to claim a generation"));
+                    "The store ignores If-None-Match on PUT; restore and remote.ack.enable need it, and without it a broker that is cut off from the controllers can leave tail objects that are never deleted"));
         }
     }
 

@@ -37,6 +37,7 @@ public final class SimulatedBucket {
     private int minimumPartBytes = ObjectStore.MIN_PART_BYTES;
     private int pageSize = 1000;
     private long nextUploadId;
+    private boolean ignoringConditions;
 
     SimulatedBucket() {}
 
@@ -96,7 +97,16 @@ public final class SimulatedBucket {
         return content;
     }
 
+    /** Makes a conditional PUT overwrite an existing object, as on a store that ignores {@code If-None-Match}. */
+    public void setIgnoringConditions(boolean isIgnoring) {
+        ignoringConditions = isIgnoring;
+    }
+
     boolean putObjectIfAbsent(String key, byte[] content) {
+        if (ignoringConditions) {
+            objects.put(key, content);
+            return true;
+        }
         return objects.putIfAbsent(key, content) == null;
     }
 

@@ -47,15 +47,15 @@ final class RemoteAcknowledgements {
 
     /** Throws a retriable refusal if a new batch could not be acknowledged soon. */
     void requireCapacity() {
-        boolean isStalled = cursor.isStalled();
-        if (isStalled || cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES) {
+        String stallReason = cursor.findStallReason();
+        if (stallReason != null || cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES) {
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,
                     "%s has remote.ack.enable=true and accepts no writes, because %s"
                             .formatted(
                                     partition,
-                                    isStalled
-                                            ? "its leader cannot write to the object store"
+                                    stallReason != null
+                                            ? stallReason
                                             : "too many writes wait for the object store"));
         }
     }
@@ -91,7 +91,7 @@ final class RemoteAcknowledgements {
     /** Ends the waits that have timed out. A stall ends all, because each delays the later responses on its connection. */
     void onTick() {
         tickCount++;
-        boolean isStalled = hasWaiters() && cursor.isStalled();
+        boolean isStalled = hasWaiters() && cursor.findStallReason() != null;
         Predicate<Waiter> isExpired = waiter -> isStalled || waiter.deadlineTick() <= tickCount;
         if (hasWaiters() && waiters.stream().anyMatch(isExpired)) {
             failWaiters(

@@ -86,8 +86,8 @@ public final class ShardTail {
         return waitingBytes;
     }
 
-    boolean isStalled() {
-        return uploader.isStalled();
+    TailUploader getUploader() {
+        return uploader;
     }
 
     long requireSnapshot(TailCursor cursor) {
@@ -125,6 +125,10 @@ public final class ShardTail {
 
     void rewindCursors() {
         activeCursors.forEach(TailCursor::rewindCollection);
+    }
+
+    void notifyCursors() {
+        List.copyOf(cursors).forEach(TailCursor::notifyListener);
     }
 
     void closeSegments() {

@@ -1,5 +1,6 @@
 package io.tierlog.tiering.tail;
 
+import org.jspecify.annotations.Nullable;
 import io.tierlog.common.LogPosition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
@@ -83,6 +84,9 @@ public final class TailCursor {
         if (maySkipUploads || (isRemoteAckEnabled && !remoteAckEnabled)) {
             requiredRound = shard.requireSnapshot(this);
         }
+        if (isRemoteAckEnabled) {
+            shard.getUploader().getWriteCheck().requirePass();
+        }
         remoteLog = newRemoteLog;
         remoteAckEnabled = isRemoteAckEnabled;
         confirmOffsets(newRemoteLog.endOffset());
@@ -90,7 +94,7 @@ public final class TailCursor {
 
     /** Returns whether the records below {@code endOffset} survive the loss of every disk, those of the controllers included. */
     public boolean isInBucket(long endOffset) {
-        return endOffset <= storedEndOffset && isPublished();
+        return shard.getUploader().getWriteCheck().requirePass() && isStored(endOffset);
     }
 
     /** Starts the upload of the committed records at once, because an acknowledgement waits for it. */
@@ -103,9 +107,12 @@ public final class TailCursor {
         return shard.changeWaitingBytes(changeBytes);
     }
 
-    /** Returns whether the broker has been unable to write its tail for several seconds. */
-    public boolean isStalled() {
-        return shard.isStalled();
+    /** Returns why no acknowledgement can wait for the bucket at present, or null. */
+    public @Nullable String findStallReason() {
+        if (shard.getUploader().getWriteCheck().hasFailed()) {
+            return "the object store ignores If-None-Match";
+        }
+        return shard.getUploader().isStalled() ? "its leader cannot write to the object store" : null;
     }
 
     /** Ends the uploads, at the end of the leadership. */
@@ -171,11 +178,15 @@ public final class TailCursor {
                     : marks.removeLast().commitNanos();
             marks.add(new CommitMark(log.getHighWatermark(), commitNanos));
         }
-        while (!marks.isEmpty() && isInBucket(marks.getFirst().endOffset())) {
+        while (!marks.isEmpty() && isStored(marks.getFirst().endOffset())) {
             marks.removeFirst();
         }
         return marks.isEmpty()
                 ? OptionalLong.empty()
                 : OptionalLong.of(marks.getFirst().commitNanos());
+    }
+
+    private boolean isStored(long endOffset) {
+        return endOffset <= storedEndOffset && isPublished();
     }
 }

@@ -59,6 +59,7 @@ public final class TailUploader {
     private final ControllerClient controller;
     private final TailResources resources;
     private final StreamSession session;
+    private final ConditionalWriteCheck writeCheck;
     private final LongAdder objectCount;
     private final LongAdder objectBytes;
     private final List<ShardTail> shards = new CopyOnWriteArrayList<>();
@@ -107,6 +108,12 @@ public final class TailUploader {
                 blockBytes,
                 maxObjectBytes);
         this.session = new StreamSession(brokerId, clock, loop, controller, this::evaluateState);
+        this.writeCheck = new ConditionalWriteCheck(
+                loop,
+                store,
+                health,
+                () -> TailKey.formatProbeKey(session.getImage().clusterId()),
+                () -> shards.forEach(shard -> shard.getLoop().execute(shard::notifyCursors)));
         this.lastWriteNanos = clock.getMonotonicNanos() - WRITE_INTERVAL_NANOS;
         this.lastCollectionNanos = lastWriteNanos;
         this.lastUrgentCollectionNanos = lastWriteNanos;
@@ -138,6 +145,10 @@ public final class TailUploader {
                 .map(commitNanos -> Math.max(1, (nowNanos - commitNanos) / 1_000_000))
                 .max()
                 .orElse(0);
+    }
+
+    ConditionalWriteCheck getWriteCheck() {
+        return writeCheck;
     }
 
     boolean isStalled() {

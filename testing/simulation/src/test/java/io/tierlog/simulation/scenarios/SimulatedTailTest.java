@@ -184,6 +184,21 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         verifyHistory();
     }
 
+    @RepeatedTest(3)
+    void acknowledgesNothingRemotelyWhileTheStoreIgnoresConditions() {
+        store.getBucket().setIgnoringConditions(true);
+        startWithRemoteAcknowledgements();
+        long acknowledgedCount = producer.getAcknowledgedBatchCount();
+        producer.sendBatch();
+        simulation.runFor(Duration.ofSeconds(15));
+        assertThat(producer.getAcknowledgedBatchCount()).isEqualTo(acknowledgedCount);
+
+        store.getBucket().setIgnoringConditions(false);
+
+        simulation.runUntil(producer::isIdle);
+        assertThat(producer.getAcknowledgedBatchCount()).isEqualTo(acknowledgedCount + 1);
+    }
+
     private void startWithRemoteAcknowledgements() {
         startCluster();
         simulation.await(cluster.sendToController(new ControllerRequest.AlterTopicSettings(
