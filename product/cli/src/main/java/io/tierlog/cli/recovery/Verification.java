@@ -1,5 +1,11 @@
 package io.tierlog.cli.recovery;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.Map;
+import io.tierlog.tiering.verify.TailStep;
+import io.tierlog.tiering.verify.TailReport;
+import io.tierlog.tiering.verify.TailListing;
 import io.tierlog.cli.recovery.VerificationResult.DamageEntry;
 import io.tierlog.cli.recovery.VerificationResult.GapEntry;
 import io.tierlog.cli.support.CommandException;
@@ -33,6 +39,10 @@ final class Verification {
 
     private record Task(ClusterDescription.TopicEntry topic, int partitionIndex) {}
 
+    private interface TaskRunner<T> {
+        void runTask(int brokerIndex, T task) throws IOException, InterruptedException;
+    }
+
     private final OperatorClient client;
     private final List<Endpoint> brokers;
     private final boolean metadataConfirmed;
@@ -65,16 +75,11 @@ final class Verification {
         // Only metadata that the controller has confirmed proves that a partition has no remote history.
         tasks.removeIf(task -> metadataConfirmed
                 && task.topic().partitions().get(task.partitionIndex()).remoteEndOffset() == 0);
-        ParallelCalls.applyToAll(
-                IntStream.range(0, REQUESTS_PER_BROKER * brokers.size()).boxed().toList(), brokerIndex -> {
-                    for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
-                        verifyPartition(brokerIndex, task);
-                    }
-                    return brokerIndex;
-                });
+        runTasks(tasks, this::verifyPartition);
         damage.sort(Comparator.comparing(DamageEntry::topic).thenComparingInt(DamageEntry::partition));
         gaps.sort(Comparator.comparing(GapEntry::topic).thenComparingInt(GapEntry::partition));
         List<BucketReport> listing = listBucket ? inspectBucket() : List.of();
+        List<TailListing> tailPages = listBucket ? listTailObjects() : List.of();
         return new VerificationResult(
                 partitionCount,
                 segmentCount,
@@ -84,14 +89,27 @@ final class Verification {
                 listBucket
                         ? sendRequest(0, new OperatorRequest.VerifySnapshots()).damage()
                         : List.of(),
+                verifyTailObjects(tailPages),
+                tailPages.stream().mapToLong(TailListing::objectCount).sum(),
                 listing.stream().mapToLong(BucketReport::objectCount).sum(),
-                listing.stream().mapToLong(BucketReport::queuedObjectCount).sum(),
-                listing.stream()
-                        .flatMap(report -> report.unknownKeys().stream())
+                listing.stream().mapToLong(BucketReport::queuedObjectCount).sum()
+                        + tailPages.stream().mapToLong(TailListing::queuedObjectCount).sum(),
+                Stream.concat(listing.stream().map(BucketReport::unknownKeys), tailPages.stream().map(TailListing::unknownKeys))
+                        .flatMap(List::stream)
                         .toList(),
                 listing.stream()
                         .flatMap(report -> report.incompleteUploads().stream())
                         .toList());
+    }
+
+    private <T> void runTasks(Queue<T> tasks, TaskRunner<T> runner) throws IOException, InterruptedException {
+        ParallelCalls.applyToAll(
+                IntStream.range(0, REQUESTS_PER_BROKER * brokers.size()).boxed().toList(), brokerIndex -> {
+                    for (T task = tasks.poll(); task != null; task = tasks.poll()) {
+                        runner.runTask(brokerIndex, task);
+                    }
+                    return brokerIndex;
+                });
     }
 
     private void verifyPartition(int brokerIndex, Task task) throws IOException, InterruptedException {
@@ -142,6 +160,35 @@ final class Verification {
                             reports.isEmpty() ? null : reports.getLast().continuationToken())));
         } while (reports.getLast().continuationToken() != null);
         return reports;
+    }
+
+    private List<TailListing> listTailObjects() throws IOException, InterruptedException {
+        List<TailListing> pages = new ArrayList<>();
+        do {
+            pages.add(sendRequest(
+                    0, new OperatorRequest.ListTailObjects(pages.isEmpty() ? null : pages.getLast().continuationToken())));
+        } while (pages.getLast().continuationToken() != null);
+        return pages;
+    }
+
+    private List<TailReport.Damage> verifyTailObjects(List<TailListing> pages) throws IOException, InterruptedException {
+        Map<Long, TailListing.Range> rangesByStreamId = new TreeMap<>();
+        pages.stream()
+                .flatMap(page -> page.ranges().stream())
+                .forEach(range -> rangesByStreamId.merge(
+                        range.streamId(),
+                        range,
+                        (earlier, later) -> new TailListing.Range(
+                                later.streamId(), later.startSequence(), Math.max(earlier.endSequence(), later.endSequence()))));
+        Queue<OperatorRequest.VerifyTailObjects> requests = new ConcurrentLinkedQueue<>();
+        for (TailListing.Range range : rangesByStreamId.values()) {
+            for (long sequence = range.startSequence(); sequence < range.endSequence(); sequence += TailStep.MAX_OBJECT_COUNT) {
+                requests.add(new OperatorRequest.VerifyTailObjects(range.streamId(), sequence, range.endSequence()));
+            }
+        }
+        Queue<TailReport.Damage> tailDamage = new ConcurrentLinkedQueue<>();
+        runTasks(requests, (brokerIndex, request) -> tailDamage.addAll(sendRequest(brokerIndex, request).damage()));
+        return tailDamage.stream().sorted(Comparator.comparing(TailReport.Damage::key)).toList();
     }
 
     /** Steps keep no state on a broker, so one that fails is repeated on the next broker. */

@@ -1,5 +1,6 @@
 package io.tierlog.cli.recovery;
 
+import io.tierlog.tiering.verify.TailReport;
 import io.tierlog.common.Units;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
@@ -9,9 +10,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of {@code verify}. The last five components are empty if the bucket was not listed.
+ * The result of {@code verify}. The last seven components are empty if the bucket was not listed.
  *
  * @param sizeBytes the size, as produced, of the batches that were read
+ * @param objectCount the segment objects and manifest pages
  * @param queuedObjectCount the objects that wait for their deletion
  */
 record VerificationResult(
@@ -21,6 +23,8 @@ record VerificationResult(
         List<DamageEntry> damage,
         List<GapEntry> gaps,
         List<SnapshotReport.Damage> snapshotDamage,
+        List<TailReport.Damage> tailDamage,
+        long tailObjectCount,
         long objectCount,
         long queuedObjectCount,
         List<String> unknownObjects,
@@ -49,6 +53,7 @@ record VerificationResult(
                         entry.message())));
         snapshotDamage.forEach(entry ->
                 lines.add("%s metadata snapshot %s: %s".formatted(entry.kind(), entry.key(), entry.message())));
+        tailDamage.forEach(entry -> lines.add("%s tail object %s: %s".formatted(entry.kind(), entry.key(), entry.message())));
         gaps.forEach(gap -> lines.add("Gap in %s-%d: 'partition recover' skipped the offsets [%d, %d)"
                 .formatted(gap.topic(), gap.partition(), gap.startOffset(), gap.endOffset())));
         unknownObjects.forEach(
@@ -63,9 +68,9 @@ record VerificationResult(
                         Units.formatBytes(sizeBytes),
                         partitionCount,
                         damage.isEmpty() ? "no damage" : damage.size() + " damaged ranges"));
-        if (objectCount > 0) {
-            lines.add("Listed %d objects: %d queued for deletion, %d unknown"
-                    .formatted(objectCount, queuedObjectCount, unknownObjects.size()));
+        if (objectCount + tailObjectCount > 0) {
+            lines.add("Listed %d objects and %d tail objects: %d queued for deletion, %d unknown"
+                    .formatted(objectCount, tailObjectCount, queuedObjectCount, unknownObjects.size()));
         }
         return String.join("\n", lines);
     }

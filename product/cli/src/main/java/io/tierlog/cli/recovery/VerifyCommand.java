@@ -28,7 +28,7 @@ public final class VerifyCommand extends ClientCommand {
     @Option(
             names = "--topic",
             paramLabel = "NAME",
-            description = "Verify only this topic, and skip the metadata snapshots and the listing of the bucket.")
+            description = "Verify only this topic, and skip the metadata snapshots, the tail objects and the listing of the bucket.")
     @Nullable
     String topic;
 
@@ -55,6 +55,11 @@ public final class VerifyCommand extends ClientCommand {
         if (!result.damage().isEmpty()) {
             throw new CommandException("The remote history is damaged or unreadable in %d offset ranges"
                     .formatted(result.damage().size()));
+        }
+        if (!result.tailDamage().isEmpty()) {
+            throw new CommandException(
+                    "%d tail objects are damaged or unreadable. Run 'tierlog flush', which uploads their records from the disks"
+                            .formatted(result.tailDamage().size()));
         }
         if (!result.snapshotDamage().isEmpty()) {
             throw new CommandException(

@@ -69,6 +69,8 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                 metadata.refreshImage().thenCompose(image -> flushPartitions(image, flush));
             case OperatorRequest.VerifyChain verify -> verification.verifyChain(verify);
             case OperatorRequest.InspectBucket inspect -> verification.inspectBucket(inspect);
+            case OperatorRequest.ListTailObjects list -> verification.listTailObjects(list);
+            case OperatorRequest.VerifyTailObjects verify -> verification.verifyTailObjects(verify);
             case OperatorRequest.VerifySnapshots _ -> verification.verifySnapshots();
             case OperatorRequest.ConfirmSnapshot _ ->
                 metadata.callController(new ControllerRequest.ConfirmSnapshot()).thenApply(_ -> true);

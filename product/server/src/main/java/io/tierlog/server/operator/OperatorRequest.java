@@ -1,5 +1,7 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.tiering.verify.TailReport;
+import io.tierlog.tiering.verify.TailListing;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.Hold;
@@ -45,6 +47,12 @@ public sealed interface OperatorRequest<R> {
 
     /** Compares the next page of the bucket's listing with the metadata log. Any broker answers it. */
     record InspectBucket(@Nullable String continuationToken) implements OperatorRequest<BucketReport> {}
+
+    /** Compares the next page of the listing of the tail objects with the metadata log. Any broker answers it. */
+    record ListTailObjects(@Nullable String continuationToken) implements OperatorRequest<TailListing> {}
+
+    /** Reads the first objects of {@code [startSequence, endSequence)} in a stream. Any broker answers it. */
+    record VerifyTailObjects(long streamId, long startSequence, long endSequence) implements OperatorRequest<TailReport> {}
 
     /** Reads the metadata snapshots that a restore would use. Any broker answers it. */
     record VerifySnapshots() implements OperatorRequest<SnapshotReport> {}

@@ -1,5 +1,8 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.tiering.verify.TailStep;
+import io.tierlog.tiering.verify.TailReport;
+import io.tierlog.tiering.verify.TailListing;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Futures;
@@ -37,6 +40,15 @@ public final class VerificationOperations {
                 metadata.getImage().clusterId(), request.continuationToken(), this::confirmImage));
     }
 
+    CompletableFuture<TailListing> listTailObjects(OperatorRequest.ListTailObjects request) {
+        return translateListingFailure(createTailStep().listObjects(request.continuationToken()));
+    }
+
+    CompletableFuture<TailReport> verifyTailObjects(OperatorRequest.VerifyTailObjects request) {
+        return createTailStep()
+                .verifyObjects(new TailListing.Range(request.streamId(), request.startSequence(), request.endSequence()));
+    }
+
     CompletableFuture<SnapshotReport> verifySnapshots() {
         return translateListingFailure(
                 verifier.verifySnapshots(metadata.getImage().clusterId()));
@@ -57,6 +69,10 @@ public final class VerificationOperations {
                                 .formatted(
                                         request.name(),
                                         Futures.unwrapCause(error).getMessage()))));
+    }
+
+    private TailStep createTailStep() {
+        return new TailStep(verifier, metadata.getImage().clusterId(), this::confirmImage);
     }
 
     private AuditObjectReader createAuditReader() {

@@ -1,5 +1,8 @@
 package io.tierlog.tiering.verify;
 
+import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.common.io.Futures;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.OffsetRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,15 @@ public record ChainReport(
         MISSING,
         CORRUPT,
         /** The store kept failing, or a newer release wrote the object, so its state is unknown. */
-        UNREADABLE
+        UNREADABLE;
+
+        static Kind classifyFailure(Throwable error) {
+            return switch (Futures.unwrapCause(error)) {
+                case CorruptDataException _ -> CORRUPT;
+                case ObjectStoreException failure
+                when failure.getReason() == ObjectStoreException.Reason.NOT_FOUND -> MISSING;
+                default -> UNREADABLE;
+            };
+        }
     }
 }

@@ -227,14 +227,7 @@ final class ChainStep {
     }
 
     private static Damage createDamage(OffsetRange offsets, String key, Throwable error) {
-        Throwable cause = Futures.unwrapCause(error);
-        Kind kind = switch (cause) {
-            case CorruptDataException _ -> Kind.CORRUPT;
-            case ObjectStoreException failure
-            when failure.getReason() == ObjectStoreException.Reason.NOT_FOUND -> Kind.MISSING;
-            default -> Kind.UNREADABLE;
-        };
-        return new Damage(kind, offsets.startOffset(), offsets.endOffset(), key, String.valueOf(cause.getMessage()));
+        return new Damage(Kind.classifyFailure(error), offsets.startOffset(), offsets.endOffset(), key, String.valueOf(Futures.unwrapCause(error).getMessage()));
     }
 
     private ChainReport createReport(long nextOffset, List<RemoteSegment> entries, List<Damage> damage) {

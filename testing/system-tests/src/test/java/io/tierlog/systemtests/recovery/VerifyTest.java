@@ -59,6 +59,35 @@ class VerifyTest {
     }
 
     @Test
+    void namesEachDamagedTailObjectUntilAFlush() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3).configs(Map.of("remote.ack.enable", "true")));
+        for (int index = 0; index < 20; index++) {
+            clients.produceValues(PARTITION, List.of("value-" + index));
+        }
+        List<String> keys = cluster.listObjects("tail/").stream()
+                .filter(object -> object.sizeBytes() > 0)
+                .map(object -> object.key())
+                .toList();
+        JsonNode intact = cluster.runCommand("verify", "--json").requireSuccess().parseJson();
+        assertThat(intact.get("tailObjectCount").asInt()).isEqualTo(20);
+        assertThat(intact.get("unknownObjects")).isEmpty();
+
+        byte[] content = Files.readAllBytes(cluster.getObjectFile(keys.get(1)));
+        content[content.length - 1]++;
+        Files.write(cluster.getObjectFile(keys.get(1)), content);
+        String unknownKey = keys.get(17).replaceFirst("/0(\\d+_)", "/7$1");
+        Files.move(cluster.getObjectFile(keys.get(17)), cluster.getObjectFile(unknownKey));
+
+        JsonNode damaged = cluster.runCommand("verify", "--json").requireExitCode(1).parseJson();
+        assertThat(damaged.get("tailDamage").findValuesAsText("key")).containsExactly(keys.get(1), keys.get(17));
+        assertThat(damaged.get("tailDamage").findValuesAsText("kind")).containsExactly("CORRUPT", "MISSING");
+        assertThat(damaged.get("unknownObjects")).extracting(JsonNode::asText).containsExactly(unknownKey);
+        cluster.runCommand("flush").requireSuccess();
+        Conditions.waitUntil("verify passes", () -> cluster.runCommand("verify").exitCode() == 0);
+    }
+
+    @Test
     void findsNothingWhileUploadsAndRetentionRun() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3)
