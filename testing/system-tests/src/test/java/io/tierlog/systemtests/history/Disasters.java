@@ -1,5 +1,8 @@
 package io.tierlog.systemtests.history;
 
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.cli.cluster.NodeName.Kind;
@@ -37,6 +40,7 @@ final class Disasters {
     private final FaultTarget target;
     private final HistoryRecorder recorder;
     private final Set<ReportedGap> reportedGaps = new HashSet<>();
+    private boolean hasRemoteAcknowledgements;
 
     Disasters(TestCluster cluster, FaultTarget target, HistoryRecorder recorder) {
         this.cluster = cluster;
@@ -115,6 +119,34 @@ final class Disasters {
         recoverPartitions(startNanos);
     }
 
+    /**
+     * Replaces a paused leader and resumes it, then erases every disk and recovers the partitions. The recovery point applies only
+     * without {@code storeRules}; with them, the stale leader is killed just after it has resumed.
+     */
+    void eraseAllDisks(NodeName[] brokers, FaultRule... storeRules) throws Exception {
+        target.waitForRecovery();
+        TopicPartition partition = enableRemoteAcknowledgements();
+        Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
+        cluster.getStoreFaults().setRules(storeRules);
+        NodeName leader = cluster.getClients().findLeader(partition);
+        cluster.pauseNodes(leader);
+        recorder.waitForWrites();
+        recorder.waitForWrites();
+        cluster.resumeNodes(leader);
+        if (storeRules.length == 0) {
+            target.waitForRecovery();
+            Thread.sleep(2000);
+            recorder.writeEvent(new Event.HealthyKill(recorder.getTimeNanos()));
+        } else {
+            Thread.sleep(300);
+        }
+        long startNanos = recorder.getTimeNanos();
+        cluster.eraseNodes(brokers);
+        recordSurvivors(partitionIndexes, brokers);
+        target.startNodes(brokers);
+        recoverPartitions(startNanos);
+    }
+
     /** Returns every broker with a copy of its disk that is some seconds old, and recovers the partitions. */
     void rollBackDisks(NodeName[] brokers) throws Exception {
         cluster.killNodes(brokers);
@@ -162,6 +194,30 @@ final class Disasters {
         target.excludeTimeSince(startNanos);
         target.waitForRecovery();
         cluster.runCommand("enable-deletion").requireSuccess();
+    }
+
+    /** Sets {@code remote.ack.enable} on the topic whose segments close least often, and returns its first partition. */
+    private TopicPartition enableRemoteAcknowledgements() throws Exception {
+        List<TopicPartition> partitions = recorder.getPartitions().stream()
+                .filter(partition -> partition.topic().endsWith("-cached"))
+                .toList();
+        if (!hasRemoteAcknowledgements) {
+            hasRemoteAcknowledgements = true;
+            String topic = partitions.getFirst().topic();
+            cluster.getClients()
+                    .getAdmin()
+                    .incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                            List.of(new AlterConfigOp(new ConfigEntry("remote.ack.enable", "true"), AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+            // Each leader applies a later entry of the metadata log before its flush ends.
+            recorder.waitForWrites();
+            cluster.getClients().flushTopic(topic);
+            partitions.forEach(partition -> recorder.writeEvent(
+                    new Event.RemoteAckStart(recorder.getPartitions().indexOf(partition), recorder.getTimeNanos())));
+        }
+        return partitions.getFirst();
     }
 
     private void recordSurvivors(Map<PartitionId, Integer> partitionIndexes, NodeName[] brokers) throws Exception {

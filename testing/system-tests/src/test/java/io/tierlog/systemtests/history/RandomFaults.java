@@ -62,7 +62,9 @@ final class RandomFaults {
         INACCESSIBLE_CHECKPOINTS,
         ERASE_SEVERAL_DISKS,
         ROLL_BACK_ALL_DISKS,
-        RESTORE_AFTER_REASSIGNMENT
+        RESTORE_AFTER_REASSIGNMENT,
+        ERASE_ALL_DISKS,
+        ERASE_ALL_DISKS_UNDER_STORE_ERRORS
     }
 
     private final TestCluster cluster;
@@ -160,6 +162,9 @@ final class RandomFaults {
             case UNMOUNT_ALL_DISKS -> disasters.unmountDisks(brokers.toArray(NodeName[]::new));
             case INACCESSIBLE_CHECKPOINTS -> disasters.makeCheckpointsInaccessible(brokers.toArray(NodeName[]::new));
             case ERASE_SEVERAL_DISKS -> disasters.eraseDisks(brokers.toArray(NodeName[]::new));
+            case ERASE_ALL_DISKS -> disasters.eraseAllDisks(brokers.toArray(NodeName[]::new));
+            case ERASE_ALL_DISKS_UNDER_STORE_ERRORS ->
+                disasters.eraseAllDisks(brokers.toArray(NodeName[]::new), createStoreErrorRules().toArray(FaultRule[]::new));
             case ROLL_BACK_ALL_DISKS -> disasters.rollBackDisks(brokers.toArray(NodeName[]::new));
             case RESTORE_AFTER_REASSIGNMENT ->
                 disasters.restoreControllers(() -> {

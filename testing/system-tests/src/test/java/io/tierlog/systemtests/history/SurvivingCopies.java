@@ -1,5 +1,9 @@
 package io.tierlog.systemtests.history;
 
+import io.tierlog.objectformat.TailSection;
+import io.tierlog.objectformat.TailObject;
+import io.tierlog.objectformat.TailKey;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.config.ProcessBudget;
@@ -42,9 +46,15 @@ final class SurvivingCopies {
         this.timeNanos = timeNanos;
     }
 
-    /** Returns the {@link Event.DiskLoss}, and one {@link Event.StoredObject} for each segment object. */
+    /** Returns the {@link Event.DiskLoss}, each {@link Event.StoredTail}, and one {@link Event.StoredObject} for each segment object. */
     List<Event> readBucket(TestCluster cluster) throws IOException {
         List<Event> events = new ArrayList<>(List.of(new Event.DiskLoss(timeNanos)));
+        // Tail objects are read first, because one is deleted only after a segment has its records.
+        for (var object : cluster.listObjects("tail/")) {
+            if (object.sizeBytes() > 0 && TailKey.parseKey(object.key()) != null) {
+                events.addAll(readTailObject(cluster.getObjectFile(object.key()), object.key()));
+            }
+        }
         for (var object : cluster.listObjects("data/")) {
             ObjectKeys.ParsedKey key = ObjectKeys.parseKey(object.key());
             if (key != null
@@ -96,6 +106,20 @@ final class SurvivingCopies {
             throw new IOException("Cannot read the logs in " + diskCopy, fatalError.get());
         }
         return events;
+    }
+
+    private List<Event.StoredTail> readTailObject(Path file, String key) throws IOException {
+        try {
+            byte[] content = Files.readAllBytes(file);
+            return TailObject.decodeIndex(Unpooled.wrappedBuffer(content), key, content.length).sections().stream()
+                    .map(TailSection::extent)
+                    .filter(extent -> partitionIndexes.containsKey(extent.partitionId()))
+                    .map(extent -> new Event.StoredTail(
+                            partitionIndexes.get(extent.partitionId()), timeNanos, extent.startOffset(), extent.end().endOffset()))
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        }
     }
 
     private static int[] readRecordIds(SegmentReader reader, long startOffset) throws IOException {

@@ -114,6 +114,12 @@ final class GapIndex {
                         object.timeNanos(),
                         mapOffset(object.partition(), object.startOffset()),
                         mapOffset(object.partition(), object.endOffset()));
+            case Event.StoredTail section ->
+                new Event.StoredTail(
+                        section.partition(),
+                        section.timeNanos(),
+                        mapOffset(section.partition(), section.startOffset()),
+                        mapOffset(section.partition(), section.endOffset()));
             case Event.StoredRecords stored ->
                 new Event.StoredRecords(
                         stored.partition(),

@@ -23,6 +23,8 @@ public final class HistoryChecker {
     public static final String UNDELETES = "undeleted topics";
     public static final String GAPS = "gaps";
     public static final String LOST_RECORDS = "records inside gaps";
+    public static final String TAIL_SECTIONS = "sections of tail objects at a disk loss";
+    public static final String REMOTE_ACKNOWLEDGEMENTS = "records acknowledged with remote.ack.enable";
     public static final String COMMITS = "acknowledged offset commits";
     public static final String ASSIGNMENTS = "partition assignments with an acknowledged commit";
     public static final String REFUSALS = "refused unauthorized calls: ";
@@ -70,6 +72,7 @@ public final class HistoryChecker {
         recordCheck.checkLogs();
         progressCheck.checkCompletion();
         for (PartitionHistory partition : index.partitions) {
+            new TailCheck(index, partition, report).checkTail();
             new LossCheck(index, partition, report).checkGaps();
             new OffsetCheck(partition, report).checkAnswers();
             new DeletionCheck(partition, report).checkDeletions();

@@ -27,6 +27,8 @@ final class HistoryIndex {
     /** The times of the disk losses after which the cluster reported a gap in the offsets topic. */
     final NavigableSet<Long> commitLossTimesNanos = new TreeSet<>();
 
+    final NavigableSet<Long> healthyKillTimesNanos = new TreeSet<>();
+
     private final NavigableSet<Long> diskLossTimesNanos = new TreeSet<>();
     long startTimeMs;
     long requestTimeoutNanos;
@@ -47,6 +49,9 @@ final class HistoryIndex {
             case Event.DiskLoss loss -> diskLossTimesNanos.add(loss.timeNanos());
             case Event.StoredObject object ->
                 partitions.get(object.partition()).storedObjects.add(object);
+            case Event.StoredTail section -> partitions.get(section.partition()).storedTails.add(section);
+            case Event.HealthyKill kill -> healthyKillTimesNanos.add(kill.timeNanos());
+            case Event.RemoteAckStart start -> partitions.get(start.partition()).remoteAckStartNanos = start.timeNanos();
             case Event.StoredRecords stored ->
                 partitions.get(stored.partition()).storedRecords.add(stored);
             case Event.Gap gap

@@ -48,6 +48,10 @@ final class LossCheck {
                         .anyMatch(object -> object.timeNanos() == lossNanos
                                 && object.startOffset() <= offset
                                 && offset < object.endOffset())
+                || partition.storedTails.stream()
+                        .anyMatch(section -> section.timeNanos() == lossNanos
+                                && section.startOffset() <= offset
+                                && offset < section.endOffset())
                 || partition.storedRecords.stream()
                         .anyMatch(stored -> stored.timeNanos() == lossNanos
                                 && offset >= stored.firstOffset()

@@ -34,7 +34,9 @@ final class PartitionHistory {
     final List<Event.OutOfRange> outOfRangeErrors = new ArrayList<>();
     final List<Event.Gap> gaps = new ArrayList<>();
     final List<Event.StoredObject> storedObjects = new ArrayList<>();
+    final List<Event.StoredTail> storedTails = new ArrayList<>();
     final List<Event.StoredRecords> storedRecords = new ArrayList<>();
+    long remoteAckStartNanos = Long.MAX_VALUE;
 
     /** The committed record at each offset, or null where no client has learned it. */
     final List<@Nullable Send> log = new ArrayList<>();

@@ -4,6 +4,9 @@ package io.tierlog.systemtests.history.checker;
 public enum ViolationKind {
     LOST_RECORD,
     SURVIVING_COPY_GIVEN_UP,
+    EARLY_ACKNOWLEDGEMENT,
+    RECOVERY_POINT_MISSED,
+    HOLE_IN_TAIL,
     MOVED_RECORD,
     REORDERED_RECORD,
     CONFLICTING_RECORDS,

@@ -64,11 +64,20 @@ public sealed interface Event {
     /** CreatePartitions was called for the next partition. */
     record PartitionCreation(long timeNanos, Partition partition) implements Event {}
 
-    /** Several disks were lost or rolled back. The {@link StoredObject} and {@link StoredRecords} of that time survived. */
+    /** Several disks were lost or rolled back. The {@link StoredObject}, {@link StoredTail} and {@link StoredRecords} of that time survived. */
     record DiskLoss(long timeNanos) implements Event {}
 
     /** A complete segment object with the offsets {@code [startOffset, endOffset)}. */
     record StoredObject(int partition, long timeNanos, long startOffset, long endOffset) implements Event {}
+
+    /** A section of a tail object with the offsets {@code [startOffset, endOffset)}. */
+    record StoredTail(int partition, long timeNanos, long startOffset, long endOffset) implements Event {}
+
+    /** The store and the leaders had no fault for two seconds, and the brokers were then killed for the next {@link DiskLoss}. */
+    record HealthyKill(long timeNanos) implements Event {}
+
+    /** Every broker has applied {@code remote.ack.enable=true} to the partition. */
+    record RemoteAckStart(int partition, long timeNanos) implements Event {}
 
     /** Records at consecutive offsets on one disk. */
     record StoredRecords(int partition, long timeNanos, long firstOffset, int[] recordIds) implements Event {}

@@ -426,6 +426,43 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsGapOverRecordInATailObject() throws IOException {
+        addDiskLoss(1);
+        events.add(new Event.StoredTail(0, timeNanos, 1, 3));
+        assertViolationsAfterGap(SURVIVING_COPY_GIVEN_UP);
+    }
+
+    @Test
+    void detectsEarlyAcknowledgement() throws IOException {
+        events.add(new Event.RemoteAckStart(0, 0));
+        addDiskLoss(2);
+        assertViolationsAfterGap(ViolationKind.EARLY_ACKNOWLEDGEMENT);
+    }
+
+    @Test
+    void acceptsLossWithinTheRecoveryPoint() throws IOException {
+        events.add(new Event.HealthyKill(advanceTime()));
+        addDiskLoss(2);
+        assertViolationsAfterGap();
+    }
+
+    @Test
+    void detectsLossBeforeTheRecoveryPoint() throws IOException {
+        timeNanos += 2 * SECOND_NANOS;
+        events.add(new Event.HealthyKill(advanceTime()));
+        addDiskLoss(2);
+        assertViolationsAfterGap(ViolationKind.RECOVERY_POINT_MISSED);
+    }
+
+    @Test
+    void detectsHoleInTheTail() throws IOException {
+        addDiskLoss(0, 0, 1, 2);
+        events.add(new Event.StoredTail(0, timeNanos, 0, 1));
+        events.add(new Event.StoredTail(0, timeNanos, 2, 3));
+        assertViolations(ViolationKind.HOLE_IN_TAIL);
+    }
+
+    @Test
     void acceptsGapOverAHoleBetweenObjects() throws IOException {
         addDiskLoss(1);
         events.add(new Event.StoredObject(0, timeNanos, 2, 3));

@@ -1,0 +1,24 @@
+package io.tierlog.systemtests.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.systemtests.history.RandomFaults.FaultKind;
+import io.tierlog.systemtests.history.checker.CheckReport;
+import io.tierlog.systemtests.history.checker.HistoryChecker;
+import java.util.EnumSet;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The history check when every broker disk is lost after a leader change, with and without {@code remote.ack.enable}. */
+class TailHistoryTest extends HistoryFixture {
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void keepsTheRecoveryPointAndEveryRemoteAcknowledgement() throws Exception {
+        CheckReport report =
+                checkHistory(EnumSet.of(FaultKind.ERASE_ALL_DISKS, FaultKind.ERASE_ALL_DISKS_UNDER_STORE_ERRORS));
+        assertThat(report.getCounter(HistoryChecker.GAPS)).isPositive();
+        assertThat(report.getCounter(HistoryChecker.TAIL_SECTIONS)).isPositive();
+        assertThat(report.getCounter(HistoryChecker.REMOTE_ACKNOWLEDGEMENTS)).isPositive();
+    }
+}
