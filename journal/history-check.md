@@ -47,6 +47,7 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 | Acknowledged commits are kept | A fetch returns a commit that was sent, and that no acknowledged or already fetched commit had overwritten | `LOST_COMMIT`, `UNSENT_COMMIT` |
 | A partition has one committing member | No commit is acknowledged that started after another member received the partition, if that member has an acknowledged commit of it | `COMMIT_BY_REPLACED_MEMBER` |
 | A surviving copy is never given up | Each record inside a reported gap is neither in the bucket nor on a disk that was read after the loss | `SURVIVING_COPY_GIVEN_UP` |
+| The recovery point | No gap has a record that was acknowledged with `remote.ack.enable` or, on a healthy store, 2 s before the loss. Tail objects continue the segments | `EARLY_ACKNOWLEDGEMENT`, `RECOVERY_POINT_MISSED`, `HOLE_IN_TAIL` |
 | Permissions hold during faults | No call without permission succeeds; no user with permission is refused | `UNAUTHORIZED_ACCESS`, `NON_RETRIABLE_ERROR` |
 | A fault costs only time | No producer, live consumer, group or kind of query is without success on a partition for 90 s; live consumers and groups reach the end | `NO_PROGRESS` |
 
