@@ -72,7 +72,8 @@ final class TailCollection {
                     .submit(() -> ranges.stream().map(this::encodeRange).toList()));
         }
         if (remainingBytes > 0 && !queue.isEmpty()) {
-            loop.execute(this::copyNextRanges);
+            // Unlike a queued task, a timer runs only after the next poll of the sockets.
+            loop.schedule(0, this::copyNextRanges);
             return;
         }
         hasRemainder |= queue.stream().anyMatch(TailCursor::hasCollectableRecords);
