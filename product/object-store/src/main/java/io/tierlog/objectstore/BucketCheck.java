@@ -82,9 +82,10 @@ public final class BucketCheck {
 
     private void checkConditionalWrite() {
         if (store.putObjectIfAbsent(key, ByteBuffer.wrap(CONTENT)).join()) {
-            problems.add(new Problem(
-                    Severity.WARNING,
-                    "The store ignores If-None-Match on PUT; restore and remote.ack.enable need it, and without it a broker that is cut off from the controllers can leave tail objects that are never deleted"));
+            problems.add(
+                    new Problem(
+                            Severity.WARNING,
+                            "The store ignores If-None-Match on PUT; restore and remote.ack.enable need it, and without it a broker that is cut off from the controllers can leave tail objects that are never deleted"));
         }
     }
 

@@ -115,6 +115,7 @@ public final class PartitionWriter {
             return;
         }
         if (original != null) {
+            requireSurvivingOriginal(original);
             operation.setAppended(original.baseOffset(), original.endOffset(), original.maxTimestamp(), 0);
             return;
         }
@@ -260,6 +261,16 @@ public final class PartitionWriter {
             failOperations(awaitingCommit, failure);
             failOperations(awaitingSync, failure);
             remoteAcknowledgements.failWaitersAbove(-1, failure);
+        }
+    }
+
+    /** The producer state of a segment that has survived above a gap also lists the batches inside the gap. */
+    private void requireSurvivingOriginal(AppendedBatch original) {
+        if (partition.getRemoteLog().skipGaps(original.baseOffset()) != original.baseOffset()) {
+            throw new RequestException(
+                    Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+                    "The original of the retried batch, at offset=%d of %s, is lost in a gap"
+                            .formatted(original.baseOffset(), partition));
         }
     }
 

@@ -54,9 +54,7 @@ final class RemoteAcknowledgements {
                     "%s has remote.ack.enable=true and accepts no writes, because %s"
                             .formatted(
                                     partition,
-                                    stallReason != null
-                                            ? stallReason
-                                            : "too many writes wait for the object store"));
+                                    stallReason != null ? stallReason : "too many writes wait for the object store"));
         }
     }
 

@@ -1,11 +1,5 @@
 package io.tierlog.cli.recovery;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Map;
-import io.tierlog.tiering.verify.TailStep;
-import io.tierlog.tiering.verify.TailReport;
-import io.tierlog.tiering.verify.TailListing;
 import io.tierlog.cli.recovery.VerificationResult.DamageEntry;
 import io.tierlog.cli.recovery.VerificationResult.GapEntry;
 import io.tierlog.cli.support.CommandException;
@@ -19,15 +13,21 @@ import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
+import io.tierlog.tiering.verify.TailListing;
+import io.tierlog.tiering.verify.TailReport;
+import io.tierlog.tiering.verify.TailStep;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Drives one run of {@code verify}: it spreads the steps over the active brokers, and adds up their reports. */
@@ -93,8 +93,12 @@ final class Verification {
                 tailPages.stream().mapToLong(TailListing::objectCount).sum(),
                 listing.stream().mapToLong(BucketReport::objectCount).sum(),
                 listing.stream().mapToLong(BucketReport::queuedObjectCount).sum()
-                        + tailPages.stream().mapToLong(TailListing::queuedObjectCount).sum(),
-                Stream.concat(listing.stream().map(BucketReport::unknownKeys), tailPages.stream().map(TailListing::unknownKeys))
+                        + tailPages.stream()
+                                .mapToLong(TailListing::queuedObjectCount)
+                                .sum(),
+                Stream.concat(
+                                listing.stream().map(BucketReport::unknownKeys),
+                                tailPages.stream().map(TailListing::unknownKeys))
                         .flatMap(List::stream)
                         .toList(),
                 listing.stream()
@@ -166,12 +170,15 @@ final class Verification {
         List<TailListing> pages = new ArrayList<>();
         do {
             pages.add(sendRequest(
-                    0, new OperatorRequest.ListTailObjects(pages.isEmpty() ? null : pages.getLast().continuationToken())));
+                    0,
+                    new OperatorRequest.ListTailObjects(
+                            pages.isEmpty() ? null : pages.getLast().continuationToken())));
         } while (pages.getLast().continuationToken() != null);
         return pages;
     }
 
-    private List<TailReport.Damage> verifyTailObjects(List<TailListing> pages) throws IOException, InterruptedException {
+    private List<TailReport.Damage> verifyTailObjects(List<TailListing> pages)
+            throws IOException, InterruptedException {
         Map<Long, TailListing.Range> rangesByStreamId = new TreeMap<>();
         pages.stream()
                 .flatMap(page -> page.ranges().stream())
@@ -179,16 +186,25 @@ final class Verification {
                         range.streamId(),
                         range,
                         (earlier, later) -> new TailListing.Range(
-                                later.streamId(), later.startSequence(), Math.max(earlier.endSequence(), later.endSequence()))));
+                                later.streamId(),
+                                later.startSequence(),
+                                Math.max(earlier.endSequence(), later.endSequence()))));
         Queue<OperatorRequest.VerifyTailObjects> requests = new ConcurrentLinkedQueue<>();
         for (TailListing.Range range : rangesByStreamId.values()) {
-            for (long sequence = range.startSequence(); sequence < range.endSequence(); sequence += TailStep.MAX_OBJECT_COUNT) {
+            for (long sequence = range.startSequence();
+                    sequence < range.endSequence();
+                    sequence += TailStep.MAX_OBJECT_COUNT) {
                 requests.add(new OperatorRequest.VerifyTailObjects(range.streamId(), sequence, range.endSequence()));
             }
         }
         Queue<TailReport.Damage> tailDamage = new ConcurrentLinkedQueue<>();
-        runTasks(requests, (brokerIndex, request) -> tailDamage.addAll(sendRequest(brokerIndex, request).damage()));
-        return tailDamage.stream().sorted(Comparator.comparing(TailReport.Damage::key)).toList();
+        runTasks(
+                requests,
+                (brokerIndex, request) ->
+                        tailDamage.addAll(sendRequest(brokerIndex, request).damage()));
+        return tailDamage.stream()
+                .sorted(Comparator.comparing(TailReport.Damage::key))
+                .toList();
     }
 
     /** Steps keep no state on a broker, so one that fails is repeated on the next broker. */

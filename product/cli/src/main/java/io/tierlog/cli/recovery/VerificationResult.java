@@ -1,10 +1,10 @@
 package io.tierlog.cli.recovery;
 
-import io.tierlog.tiering.verify.TailReport;
 import io.tierlog.common.Units;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.SnapshotReport;
+import io.tierlog.tiering.verify.TailReport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,8 @@ record VerificationResult(
                         entry.message())));
         snapshotDamage.forEach(entry ->
                 lines.add("%s metadata snapshot %s: %s".formatted(entry.kind(), entry.key(), entry.message())));
-        tailDamage.forEach(entry -> lines.add("%s tail object %s: %s".formatted(entry.kind(), entry.key(), entry.message())));
+        tailDamage.forEach(
+                entry -> lines.add("%s tail object %s: %s".formatted(entry.kind(), entry.key(), entry.message())));
         gaps.forEach(gap -> lines.add("Gap in %s-%d: 'partition recover' skipped the offsets [%d, %d)"
                 .formatted(gap.topic(), gap.partition(), gap.startOffset(), gap.endOffset())));
         unknownObjects.forEach(

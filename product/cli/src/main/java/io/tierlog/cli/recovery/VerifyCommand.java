@@ -28,7 +28,8 @@ public final class VerifyCommand extends ClientCommand {
     @Option(
             names = "--topic",
             paramLabel = "NAME",
-            description = "Verify only this topic, and skip the metadata snapshots, the tail objects and the listing of the bucket.")
+            description =
+                    "Verify only this topic, and skip the metadata snapshots, the tail objects and the listing of the bucket.")
     @Nullable
     String topic;
 

@@ -408,8 +408,7 @@ public final class TransactionCoordinator {
 
     private boolean hasRemoteAck(PartitionId partitionId) {
         Topic topic = host.getImage().getTopic(partitionId.topicId());
-        return topic != null
-                && topic.config().remoteAckEnabled();
+        return topic != null && topic.config().remoteAckEnabled();
     }
 
     private boolean isOffsetsPartition(PartitionId partitionId) {

@@ -1,6 +1,5 @@
 package io.tierlog.metadata.decision;
 
-import io.tierlog.metadata.Topic;
 import static io.tierlog.metadata.PartitionState.NO_LEADER;
 import static io.tierlog.metadata.decision.BrokerIds.concatenateLists;
 import static io.tierlog.metadata.decision.BrokerIds.removeIds;
@@ -14,6 +13,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.TailRecovery;
+import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import java.util.ArrayList;

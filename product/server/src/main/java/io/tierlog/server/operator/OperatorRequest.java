@@ -1,7 +1,5 @@
 package io.tierlog.server.operator;
 
-import io.tierlog.tiering.verify.TailReport;
-import io.tierlog.tiering.verify.TailListing;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.Hold;
@@ -11,6 +9,8 @@ import io.tierlog.tiering.verify.AuditObjectReader;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.SnapshotReport;
+import io.tierlog.tiering.verify.TailListing;
+import io.tierlog.tiering.verify.TailReport;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -52,7 +52,8 @@ public sealed interface OperatorRequest<R> {
     record ListTailObjects(@Nullable String continuationToken) implements OperatorRequest<TailListing> {}
 
     /** Reads the first objects of {@code [startSequence, endSequence)} in a stream. Any broker answers it. */
-    record VerifyTailObjects(long streamId, long startSequence, long endSequence) implements OperatorRequest<TailReport> {}
+    record VerifyTailObjects(long streamId, long startSequence, long endSequence)
+            implements OperatorRequest<TailReport> {}
 
     /** Reads the metadata snapshots that a restore would use. Any broker answers it. */
     record VerifySnapshots() implements OperatorRequest<SnapshotReport> {}

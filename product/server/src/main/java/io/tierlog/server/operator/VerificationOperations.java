@@ -1,8 +1,5 @@
 package io.tierlog.server.operator;
 
-import io.tierlog.tiering.verify.TailStep;
-import io.tierlog.tiering.verify.TailReport;
-import io.tierlog.tiering.verify.TailListing;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Futures;
@@ -14,6 +11,9 @@ import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.HistoryVerifier;
 import io.tierlog.tiering.verify.SnapshotReport;
+import io.tierlog.tiering.verify.TailListing;
+import io.tierlog.tiering.verify.TailReport;
+import io.tierlog.tiering.verify.TailStep;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -46,7 +46,8 @@ public final class VerificationOperations {
 
     CompletableFuture<TailReport> verifyTailObjects(OperatorRequest.VerifyTailObjects request) {
         return createTailStep()
-                .verifyObjects(new TailListing.Range(request.streamId(), request.startSequence(), request.endSequence()));
+                .verifyObjects(
+                        new TailListing.Range(request.streamId(), request.startSequence(), request.endSequence()));
     }
 
     CompletableFuture<SnapshotReport> verifySnapshots() {

@@ -1,6 +1,5 @@
 package io.tierlog.tiering.tail;
 
-import org.jspecify.annotations.Nullable;
 import io.tierlog.common.LogPosition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
@@ -8,6 +7,7 @@ import io.tierlog.storage.LocalSegment;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the committed records of one partition are in the bucket, in one leader epoch. Owned by the shard's event loop.

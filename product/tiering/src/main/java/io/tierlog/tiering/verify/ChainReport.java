@@ -1,9 +1,9 @@
 package io.tierlog.tiering.verify;
 
-import io.tierlog.objectstore.ObjectStoreException;
-import io.tierlog.common.io.Futures;
-import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.Futures;
+import io.tierlog.objectstore.ObjectStoreException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

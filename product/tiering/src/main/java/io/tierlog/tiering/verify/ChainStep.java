@@ -14,7 +14,6 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.objectformat.SegmentCheck;
 import io.tierlog.objectformat.SegmentFooter;
-import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.verify.ChainReport.Damage;
 import io.tierlog.tiering.verify.ChainReport.Kind;
@@ -227,7 +226,12 @@ final class ChainStep {
     }
 
     private static Damage createDamage(OffsetRange offsets, String key, Throwable error) {
-        return new Damage(Kind.classifyFailure(error), offsets.startOffset(), offsets.endOffset(), key, String.valueOf(Futures.unwrapCause(error).getMessage()));
+        return new Damage(
+                Kind.classifyFailure(error),
+                offsets.startOffset(),
+                offsets.endOffset(),
+                key,
+                String.valueOf(Futures.unwrapCause(error).getMessage()));
     }
 
     private ChainReport createReport(long nextOffset, List<RemoteSegment> entries, List<Damage> damage) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
@@ -87,6 +88,35 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         store.setOutage(false);
 
         assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void refusesTheRetryOfABatchThatIsLostBelowASurvivingObject() {
+        startWithRemoteAcknowledgements();
+        cluster.flushPartition(partitionId, false);
+        long lostOffset = getCommittedEndOffset();
+        store.setFaultInjector(call -> {
+            ObjectKeys.ParsedKey key = ObjectKeys.parseKey(call.key());
+            boolean isRefused =
+                    key == null ? call.key().startsWith("tail/") : key.upload().startOffset() == lostOffset;
+            return isRefused ? StoreFault.UNAVAILABLE : StoreFault.NONE;
+        });
+        for (int index = 0; index < 2; index++) {
+            producer.sendBatch();
+            simulation.runFor(Duration.ofMillis(200));
+            cluster.callLeader(partitionId, service -> service.flushPartition(partitionId, false, 1_000));
+            simulation.runFor(Duration.ofMillis(200));
+        }
+        long endOffset = getCommittedEndOffset();
+
+        eraseBrokers(false);
+        store.clearFaults();
+
+        assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
+        assertThat(getRemoteLog().gaps().getFirst().startOffset()).isEqualTo(lostOffset);
+        // The checker rejects an acknowledgement inside a gap.
+        simulation.runUntil(producer::isIdle);
         verifyHistory();
     }
 

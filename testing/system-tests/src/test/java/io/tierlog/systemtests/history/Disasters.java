@@ -1,8 +1,5 @@
 package io.tierlog.systemtests.history;
 
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.AlterConfigOp;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.cli.cluster.NodeName.Kind;
@@ -29,7 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.utils.Utils;
 
 /** The faults of several disks at once, each with the steps that {@code docs/disasters.md} gives for it. */
@@ -208,7 +208,8 @@ final class Disasters {
                     .getAdmin()
                     .incrementalAlterConfigs(Map.of(
                             new ConfigResource(ConfigResource.Type.TOPIC, topic),
-                            List.of(new AlterConfigOp(new ConfigEntry("remote.ack.enable", "true"), AlterConfigOp.OpType.SET))))
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("remote.ack.enable", "true"), AlterConfigOp.OpType.SET))))
                     .all()
                     .get();
             // Each leader applies a later entry of the metadata log before its flush ends.

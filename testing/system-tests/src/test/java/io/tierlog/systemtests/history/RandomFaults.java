@@ -164,7 +164,9 @@ final class RandomFaults {
             case ERASE_SEVERAL_DISKS -> disasters.eraseDisks(brokers.toArray(NodeName[]::new));
             case ERASE_ALL_DISKS -> disasters.eraseAllDisks(brokers.toArray(NodeName[]::new));
             case ERASE_ALL_DISKS_UNDER_STORE_ERRORS ->
-                disasters.eraseAllDisks(brokers.toArray(NodeName[]::new), createStoreErrorRules().toArray(FaultRule[]::new));
+                disasters.eraseAllDisks(
+                        brokers.toArray(NodeName[]::new),
+                        createStoreErrorRules().toArray(FaultRule[]::new));
             case ROLL_BACK_ALL_DISKS -> disasters.rollBackDisks(brokers.toArray(NodeName[]::new));
             case RESTORE_AFTER_REASSIGNMENT ->
                 disasters.restoreControllers(() -> {

@@ -1,16 +1,16 @@
 package io.tierlog.systemtests.history;
 
-import io.tierlog.objectformat.TailSection;
-import io.tierlog.objectformat.TailObject;
-import io.tierlog.objectformat.TailKey;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectformat.SegmentFooter;
+import io.tierlog.objectformat.TailKey;
+import io.tierlog.objectformat.TailObject;
+import io.tierlog.objectformat.TailSection;
 import io.tierlog.runtime.system.SystemEnvironment;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
@@ -115,7 +115,10 @@ final class SurvivingCopies {
                     .map(TailSection::extent)
                     .filter(extent -> partitionIndexes.containsKey(extent.partitionId()))
                     .map(extent -> new Event.StoredTail(
-                            partitionIndexes.get(extent.partitionId()), timeNanos, extent.startOffset(), extent.end().endOffset()))
+                            partitionIndexes.get(extent.partitionId()),
+                            timeNanos,
+                            extent.startOffset(),
+                            extent.end().endOffset()))
                     .toList();
         } catch (NoSuchFileException _) {
             return List.of();

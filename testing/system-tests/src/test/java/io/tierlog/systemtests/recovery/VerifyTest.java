@@ -69,7 +69,8 @@ class VerifyTest {
                 .filter(object -> object.sizeBytes() > 0)
                 .map(object -> object.key())
                 .toList();
-        JsonNode intact = cluster.runCommand("verify", "--json").requireSuccess().parseJson();
+        JsonNode intact =
+                cluster.runCommand("verify", "--json").requireSuccess().parseJson();
         assertThat(intact.get("tailObjectCount").asInt()).isEqualTo(20);
         assertThat(intact.get("unknownObjects")).isEmpty();
 
@@ -79,7 +80,8 @@ class VerifyTest {
         String unknownKey = keys.get(17).replaceFirst("/0(\\d+_)", "/7$1");
         Files.move(cluster.getObjectFile(keys.get(17)), cluster.getObjectFile(unknownKey));
 
-        JsonNode damaged = cluster.runCommand("verify", "--json").requireExitCode(1).parseJson();
+        JsonNode damaged =
+                cluster.runCommand("verify", "--json").requireExitCode(1).parseJson();
         assertThat(damaged.get("tailDamage").findValuesAsText("key")).containsExactly(keys.get(1), keys.get(17));
         assertThat(damaged.get("tailDamage").findValuesAsText("kind")).containsExactly("CORRUPT", "MISSING");
         assertThat(damaged.get("unknownObjects")).extracting(JsonNode::asText).containsExactly(unknownKey);

@@ -49,9 +49,11 @@ final class HistoryIndex {
             case Event.DiskLoss loss -> diskLossTimesNanos.add(loss.timeNanos());
             case Event.StoredObject object ->
                 partitions.get(object.partition()).storedObjects.add(object);
-            case Event.StoredTail section -> partitions.get(section.partition()).storedTails.add(section);
+            case Event.StoredTail section ->
+                partitions.get(section.partition()).storedTails.add(section);
             case Event.HealthyKill kill -> healthyKillTimesNanos.add(kill.timeNanos());
-            case Event.RemoteAckStart start -> partitions.get(start.partition()).remoteAckStartNanos = start.timeNanos();
+            case Event.RemoteAckStart start ->
+                partitions.get(start.partition()).remoteAckStartNanos = start.timeNanos();
             case Event.StoredRecords stored ->
                 partitions.get(stored.partition()).storedRecords.add(stored);
             case Event.Gap gap
