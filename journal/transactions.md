@@ -48,6 +48,8 @@ commit can be reported, but an aborted record that a reader has seen cannot be t
   would avoid it, but would stall the admin calls that ask every broker, so it was not built. The first workaround passed a timeout to the call; among
   14 producers and a full stop, one ignored it for 60 s. The test's application now waits on another thread and replaces the producer, and the same 14
   producers passed five full stops.
+- A false alarm in 1 of 3,200 seeds: "Hanging transaction" after the flush of a full stop that never followed. The partition refuses every write for a minute,
+  and a marker must be no exception, since the disks may be erased. The check's 40 s now start when that minute ends.
 
 ## Speed
 

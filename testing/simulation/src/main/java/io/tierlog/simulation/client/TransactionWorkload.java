@@ -19,6 +19,7 @@ public final class TransactionWorkload {
     static final String TOPIC_NAME = "orders";
 
     private static final Duration MAX_OPEN_DURATION = Duration.ofSeconds(40);
+    private static final Duration WRITE_STOP_DURATION = Duration.ofMinutes(1);
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -31,6 +32,7 @@ public final class TransactionWorkload {
     private boolean producing;
     private int activeClientCount;
     private int splitCount;
+    private long writeStopEndNanos;
 
     /** Creates the topic with {@code settings}. With {@code remote.ack.enable}, no lost tail excuses a partial transaction. */
     public TransactionWorkload(
@@ -80,6 +82,13 @@ public final class TransactionWorkload {
         liveConsumers.forEach(consumer -> consumer.setRunning(!split));
     }
 
+    /** A partition that is flushed for a full stop refuses markers too, because its disks may be erased afterwards. */
+    void recordWriteStop(PartitionId partitionId) {
+        if (partitions.contains(partitionId) || partitionId.equals(offsetsPartition)) {
+            writeStopEndNanos = simulation.getNowNanos() + WRITE_STOP_DURATION.toNanos();
+        }
+    }
+
     /** Runs until a transaction that begins after this call has written to every partition. */
     public void awaitWrites() {
         TransactionalClient client = createClient(true);
@@ -93,13 +102,17 @@ public final class TransactionWorkload {
     public void finishAndCheck() {
         producing = false;
         simulation.runUntil(() -> activeClientCount == 0);
-        liveConsumers.forEach(consumer -> consumer.readToEnd(MAX_OPEN_DURATION));
+        liveConsumers.forEach(this::readToEnd);
         Map<String, Long> groupOffsets = new HashMap<>();
         clients.forEach(client -> groupOffsets.put(client.getName(), simulation.await(client.fetchStableOffset())));
         history.checkAtomicity(liveRecords, groupOffsets);
         Map<TransactionHistory.Position, Long> replayedRecords = new HashMap<>();
-        createConsumers(replayedRecords).forEach(consumer -> consumer.readToEnd(MAX_OPEN_DURATION));
+        createConsumers(replayedRecords).forEach(this::readToEnd);
         history.checkAtomicity(replayedRecords, groupOffsets);
+    }
+
+    private void readToEnd(CommittedConsumer consumer) {
+        consumer.readToEnd(MAX_OPEN_DURATION.plusNanos(Math.max(0, writeStopEndNanos - simulation.getNowNanos())));
     }
 
     private List<CommittedConsumer> createConsumers(Map<TransactionHistory.Position, Long> visibleRecords) {
