@@ -248,10 +248,11 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
         long latestOffset = history.getReportedLatestOffset();
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(history.getReportedLatestOffset()).isGreaterThan(latestOffset);
-        // The reachability probes send a request of 4 bytes and a response of 6 bytes per second.
+        // Per second, the leader sends five probe requests of 4 bytes, and one response of 6 bytes to the idle
+        // follower.
         assertThat(network.getSentBytes(leader.getNode(), secondFollower.getNode()))
                 .isPositive()
-                .isEqualTo(sentBytes + 5 * (4 + 6));
+                .isEqualTo(sentBytes + 5 * (5 * 4 + 6));
 
         producer.stopProducing();
         secondFollower.getNode().resumeWorkers();
