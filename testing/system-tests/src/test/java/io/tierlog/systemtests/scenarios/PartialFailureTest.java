@@ -41,9 +41,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Failures of broker 1 that leave its process running. The simulator checks how soon the cluster reacts to them. */
 class PartialFailureTest {
+    private static final Logger LOG = LoggerFactory.getLogger(PartialFailureTest.class);
     private static final NodeName BROKER = NodeName.nameBroker(1);
     private static final NodeName[] OTHER_BROKERS = {NodeName.nameBroker(2), NodeName.nameBroker(3)};
     private static final TopicPartition LED = new TopicPartition("events", 0);
@@ -78,14 +81,18 @@ class PartialFailureTest {
                 .findFirst()
                 .orElseThrow();
 
-        shard.suspend();
-
-        waitForReadiness(503, "blocked");
-        waitForLog(OTHER_BROKERS[0], "The ISR changed from [1, 2, 3] to [2, 3]");
         try (TestClients healthy =
                 new TestClients(cluster.getLayout().getAddress(OTHER_BROKERS[0]).toString())) {
             Conditions.waitUntil(
+                    "broker 1 leads", () -> healthy.describePartition(LED).leaderId() == 1);
+            shard.suspend();
+            long startNanos = System.nanoTime();
+            Conditions.waitUntil(
                     "another broker leads", () -> healthy.describePartition(LED).leaderId() != 1);
+            // The simulator checks the limit of 2 s, which a loaded machine can exceed.
+            LOG.info("The leadership moved after {} ms", (System.nanoTime() - startNanos) / 1_000_000);
+            waitForReadiness(503, "blocked");
+            waitForLog(OTHER_BROKERS[0], "The ISR changed from [1, 2, 3] to [2, 3]");
             assertThat(healthy.produceValues(LED, List.of("value"))).containsExactly(0L);
         }
         process.dispose();
