@@ -136,9 +136,9 @@ public final class PartitionLeader implements Leadership {
                 : pressure;
     }
 
-    /** Returns whether the ISR is too small to commit, or has committed nothing for a second although it should. */
+    /** Returns whether the ISR is too small to commit, has committed nothing in this epoch, or nothing for a second although it should. */
     public boolean isCommitStalled() {
-        return stalledTicks >= COMMIT_STALL_TICKS || !hasMinimumIsr();
+        return stalledTicks >= COMMIT_STALL_TICKS || !hasMinimumIsr() || !isEpochMarkerCommitted();
     }
 
     /**
