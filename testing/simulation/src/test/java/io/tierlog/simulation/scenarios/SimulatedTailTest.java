@@ -44,6 +44,27 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
+    void losesAtMostTwoSecondsAfterAStaleLeaderAndUnderStoreErrors() {
+        startCluster();
+        store.setFaultProbability(StoreFault.LOSE_RESPONSE, 0.05);
+        store.setFaultProbability(StoreFault.THROTTLED, 0.05);
+        producer.startProducing(Duration.ofMillis(100));
+        simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(2_000, 3_000)));
+        leader.getNode().pause();
+        simulation.runUntil(() -> getState().hasWritableLeader() && getState().leaderId() != leader.getBrokerId());
+        long requiredEndOffset = getCommittedEndOffset();
+        leader.getNode().resume();
+        simulation.runFor(RECOVERY_POINT);
+        store.clearFaults();
+
+        eraseBrokers(false);
+
+        assertThat(recoverPartition().startOffset()).isGreaterThanOrEqualTo(requiredEndOffset);
+        producer.stopProducing();
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
     void losesNothingWithRemoteAcknowledgements(RepetitionInfo repetition) {
         startWithRemoteAcknowledgements();
         AtomicLong acknowledgedEndOffset = new AtomicLong();
