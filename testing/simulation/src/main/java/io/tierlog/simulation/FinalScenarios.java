@@ -10,6 +10,7 @@ import io.tierlog.simulation.client.OffsetProber;
 import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
+import io.tierlog.simulation.fault.DeletionChanges;
 import io.tierlog.simulation.fault.Operator;
 import java.time.Duration;
 import java.util.List;
@@ -194,7 +195,9 @@ final class FinalScenarios {
             // Clients that still wait for an answer need the topic to exist.
             simulation.runFor(Duration.ofSeconds(7));
             while (cluster.getImage().getTopic(topicId) != null) {
-                CompletableFuture<?> deletion = cluster.sendToController(new ControllerRequest.DeleteTopic(topicId));
+                CompletableFuture<?> deletion = cluster.sendToController(new ControllerRequest.DeleteTopic(topicId))
+                        .handle((_, _) -> true)
+                        .thenCompose(_ -> DeletionChanges.sendPurge(cluster, topicId));
                 simulation.runUntil(deletion::isDone);
             }
         }

@@ -87,6 +87,9 @@ public final class SeedRun {
         } else if (random.nextInt(6) == 0) {
             cluster.getBrokers().forEach(broker -> broker.setCapacityBytes(400_000));
         }
+        cluster.getControllers()
+                .setDeletionDelay(cluster.chooseElement(
+                        List.of(Duration.ZERO, Duration.ofSeconds(3), Duration.ofSeconds(20), Duration.ofDays(1))));
         cluster.startAllNodes();
         cluster.waitUntilHealthy();
         Map<String, String> settings = new TreeMap<>();
@@ -136,6 +139,7 @@ public final class SeedRun {
         faults.stopFaults();
         new Operator(cluster, checker).finishPartitionCreation(workload);
         workload.finishClients();
+        faults.endDeletionChanges();
         faults.checkIntactDisks();
     }
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.Hold;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.check.SurvivalCheck;
 import io.tierlog.simulation.client.InvariantChecker;
@@ -107,6 +110,41 @@ class PlantedFaultTest {
 
     private void produceBatch() {
         new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(1);
+    }
+
+    @Test
+    void catchesTheLossOfAConfirmedHold() {
+        checker.getDeletionCheck().confirmHold(partitionId.topicId(), new Hold("audit", "earliest", List.of(), 0));
+
+        assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1)))
+                .hasMessageContaining("lacks the confirmed Hold");
+    }
+
+    @Test
+    void catchesTheRemovalOfAHeldRecord() {
+        MetadataImage image = checkEntry(
+                cluster.getImage(),
+                new MetadataRecord.HoldCreated(partitionId.topicId(), new Hold("audit", "1", List.of(), 1)));
+
+        assertThatThrownBy(() -> checkEntry(image, new MetadataRecord.LogStartAdvanced(partitionId, 2, -1)))
+                .hasMessageContaining("moved from 0 to 2 despite Hold");
+    }
+
+    @Test
+    void catchesARemovalWithinTheDeletionDelay() {
+        cluster.getControllers().setDeletionDelay(Duration.ofDays(1));
+
+        assertThatThrownBy(
+                        () -> checkEntry(cluster.getImage(), new MetadataRecord.LogStartAdvanced(partitionId, 2, -1)))
+                .hasMessageContaining("before the end of the deletion delay");
+        assertThatThrownBy(() -> checkEntry(cluster.getImage(), new MetadataRecord.TopicDeleted(partitionId.topicId())))
+                .hasMessageContaining("topic=events was removed");
+    }
+
+    private MetadataImage checkEntry(MetadataImage image, MetadataRecord record) {
+        MetadataImage nextImage = image.applyEntry(image.position(), List.of(record));
+        checker.getDeletionCheck().checkImage(nextImage);
+        return nextImage;
     }
 
     private void checkGap(long startOffset, long gapEndOffset) {

@@ -22,6 +22,7 @@ public final class CommitHistory {
 
     private long endOffset;
     private long deletedEndOffset;
+    private long hiddenEndOffset;
     private long obsoleteEndOffset;
 
     /** Returns the highest high watermark that any replica has had. */
@@ -53,13 +54,19 @@ public final class CommitHistory {
     }
 
     /** Returns the highest log start offset that the metadata has had; a restore may lower the current one. */
+    public long getHiddenEndOffset() {
+        return hiddenEndOffset;
+    }
+
+    /** Returns the exclusive end of the records that have been removed, so that no undelete restores them. */
     public long getDeletedEndOffset() {
         return deletedEndOffset;
     }
 
     /** Records up to where the records are deleted or superseded. */
     public void observeRemoteLog(RemoteLog remoteLog) {
-        deletedEndOffset = Math.max(deletedEndOffset, remoteLog.logStartOffset());
+        deletedEndOffset = Math.max(deletedEndOffset, remoteLog.getRetainedStartOffset());
+        hiddenEndOffset = Math.max(hiddenEndOffset, remoteLog.logStartOffset());
         obsoleteEndOffset = Math.max(obsoleteEndOffset, remoteLog.getObsoleteEndOffset());
     }
 

@@ -14,6 +14,7 @@ import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulation.check.CommitHistory;
 import io.tierlog.simulation.check.CompactionCheck;
+import io.tierlog.simulation.check.DeletionCheck;
 import io.tierlog.simulation.check.RetentionCheck;
 import io.tierlog.simulation.check.SurvivalCheck;
 import io.tierlog.simulation.check.TailCheck;
@@ -57,12 +58,15 @@ public final class InvariantChecker {
     private final SimulatedBucket bucket;
     private final SurvivalCheck survivalCheck;
     private final TailCheck tailCheck;
+    private final DeletionCheck deletionCheck;
     private final Map<PartitionId, Observation> observations = new LinkedHashMap<>();
     private final Map<String, RemoteSegment> committedSegments = new HashMap<>();
     private MetadataImage checkedImage = MetadataImage.EMPTY;
 
     public InvariantChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.deletionCheck = new DeletionCheck(
+                cluster, partitionId -> observations.containsKey(partitionId) ? getCommits(partitionId) : null);
         this.survivalCheck = new SurvivalCheck(cluster);
         this.tailCheck = new TailCheck(cluster);
         this.bucket = cluster.getSimulation().getObjectStore().getBucket();
@@ -118,6 +122,10 @@ public final class InvariantChecker {
         return tailCheck;
     }
 
+    public DeletionCheck getDeletionCheck() {
+        return deletionCheck;
+    }
+
     public SurvivalCheck getSurvivalCheck() {
         return survivalCheck;
     }
@@ -152,7 +160,7 @@ public final class InvariantChecker {
         }
         RemoteSegment segment = committedSegments.get(key);
         return segment != null
-                ? segment.endOffset() > partition.remoteLog().logStartOffset()
+                ? segment.endOffset() > partition.remoteLog().getRetainedStartOffset()
                 : partition.remoteLog().pages().stream()
                         .anyMatch(page -> page.pageId().equals(parsed.upload().objectId()));
     }
@@ -215,6 +223,9 @@ public final class InvariantChecker {
                 observation.config = getConfig(observation);
             }
         }
+        if (image != checkedImage) {
+            deletionCheck.checkImage(image);
+        }
         checkedImage = image;
     }
 
@@ -244,7 +255,8 @@ public final class InvariantChecker {
     /** A checkpoint of the offsets topic replaces the records before it; the committers check that it has their offsets. */
     private static boolean isSuperseded(Observation observation, OffsetRange gap, RemoteLog remoteLog) {
         return gap.endOffset() <= Math.min(remoteLog.getObsoleteEndOffset(), observation.commits.getEndOffset())
-                && gap.endOffset() <= Math.max(remoteLog.logStartOffset(), observation.history.getDeletableEndOffset());
+                && gap.endOffset()
+                        <= Math.max(remoteLog.getRetainedStartOffset(), observation.history.getDeletableEndOffset());
     }
 
     private TopicConfig getConfig(Observation observation) {
@@ -330,7 +342,12 @@ public final class InvariantChecker {
     private void checkRemoteChain(Observation observation, Partition previous, RemoteLog remoteLog, UUID clusterId) {
         PartitionHistory history = observation.history;
         RemoteLog previousLog = previous.remoteLog();
-        checkRemoval(observation, previousLog.logStartOffset(), remoteLog.logStartOffset());
+        if (remoteLog.logStartOffset() < previousLog.logStartOffset()
+                && remoteLog.getRetainedStartOffset() >= previousLog.getRetainedStartOffset()) {
+            history.observeUndelete(previousLog.getRetainedStartOffset());
+        } else {
+            checkRemoval(observation, previousLog.logStartOffset(), remoteLog.logStartOffset());
+        }
         long expectedOffset = previousLog.endOffset();
         for (RemoteSegment segment : remoteLog.segments()) {
             String key = ObjectKeys.formatSegmentKey(clusterId, history.getPartitionId(), segment);
@@ -346,7 +363,7 @@ public final class InvariantChecker {
             history.checkCondition(
                     segment.startOffset() == remoteLog.skipGaps(expectedOffset)
                             || (segment.startOffset() > expectedOffset
-                                    && segment.startOffset() <= remoteLog.logStartOffset()),
+                                    && segment.startOffset() <= remoteLog.getRetainedStartOffset()),
                     "One remote chain: %s was committed at remoteEndOffset=%d",
                     segment,
                     expectedOffset);
@@ -376,8 +393,9 @@ public final class InvariantChecker {
             expectedOffset = segment.endOffset();
         }
         history.checkCondition(
-                remoteLog.skipGaps(Math.max(expectedOffset, remoteLog.logStartOffset())) == remoteLog.endOffset()
-                        || remoteLog.endOffset() <= remoteLog.logStartOffset(),
+                remoteLog.skipGaps(Math.max(expectedOffset, remoteLog.getRetainedStartOffset()))
+                                == remoteLog.endOffset()
+                        || remoteLog.endOffset() <= remoteLog.getRetainedStartOffset(),
                 "One remote chain: the segments end at %d, but remoteEndOffset=%d",
                 expectedOffset,
                 remoteLog.endOffset());

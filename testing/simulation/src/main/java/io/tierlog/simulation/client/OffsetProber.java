@@ -124,7 +124,8 @@ public final class OffsetProber {
                             timestamp,
                             listed);
                     history.checkCondition(
-                            listed.offset() < 0 || listed.offset() >= earliestOffset,
+                            listed.offset() < 0
+                                    || listed.offset() >= history.computeLowestVisibleOffset(earliestOffset),
                             "timestamp=%d gave the deleted offset=%d",
                             timestamp,
                             listed.offset());

@@ -27,6 +27,7 @@ public final class PartitionHistory {
     private int earliestOffsetResetCount;
     private long reportedLatestOffset;
     private long deletableEndOffset;
+    private long lowestUndeletedOffset = Long.MAX_VALUE;
     private int discontinuityCount;
     private boolean split;
     private LongConsumer acknowledgementListener = _ -> {};
@@ -158,6 +159,16 @@ public final class PartitionHistory {
         return reportedLatestOffset;
     }
 
+    /** Records that an undelete has made the records from {@code offset} on visible again. */
+    public void observeUndelete(long offset) {
+        lowestUndeletedOffset = Math.min(lowestUndeletedOffset, offset);
+    }
+
+    /** Returns the lowest offset that may be visible after a broker, possibly a stale one, has reported {@code earliestOffset}. */
+    public long computeLowestVisibleOffset(long earliestOffset) {
+        return Math.min(earliestOffset, lowestUndeletedOffset);
+    }
+
     /** Returns the check of the earliest offset, at least {@code requiredOffset}, in the response to a request that is sent now. */
     public LongConsumer createEarliestOffsetCheck(long requiredOffset) {
         long minimumOffset = Math.max(requiredOffset, reportedEarliestOffset);
@@ -165,7 +176,7 @@ public final class PartitionHistory {
         return offset -> {
             // A leader that a recovery could not reach knows nothing of the gap.
             checkCondition(
-                    offset >= minimumOffset || split,
+                    offset >= computeLowestVisibleOffset(minimumOffset) || split,
                     "The earliest offset decreased from %d to %d",
                     minimumOffset,
                     offset);

@@ -5,7 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.Partition;
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.check.CommitHistory;
 import io.tierlog.simulation.cluster.ClientConnection;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -218,17 +220,20 @@ public final class SimulatedConsumer {
                     fetchOffset,
                     read.divergingPosition());
             if (read.error() == Errors.OFFSET_OUT_OF_RANGE) {
-                long logStartOffset = checker.getCommits(read.partitionId()).getDeletedEndOffset();
+                CommitHistory commits = checker.getCommits(read.partitionId());
+                long logStartOffset = commits.getHiddenEndOffset();
                 history.checkCondition(
                         fetchOffset < logStartOffset,
                         "fetchOffset=%d was reported out of range (logStartOffset=%d)",
                         fetchOffset,
                         logStartOffset);
-                // A restore can lower the log start offset, and the records that it brings back must be read too.
+                // The records that a restore or an undelete brings back must be read too, also if this broker is stale.
+                Partition partition = cluster.getImage().getPartition(read.partitionId());
+                long visibleOffset = Math.min(
+                        read.logStartOffset(),
+                        partition == null ? 0 : partition.remoteLog().logStartOffset());
                 positions.replace(
-                        read.partitionId(),
-                        fetchOffset,
-                        Math.clamp(read.logStartOffset(), fetchOffset, logStartOffset));
+                        read.partitionId(), fetchOffset, Math.clamp(visibleOffset, fetchOffset, logStartOffset));
             } else if (read.error() != Errors.NONE) {
                 current.partitions.remove(read.partitionId());
             } else if (read.preferredReplicaId() > 0) {

@@ -13,6 +13,7 @@ import io.tierlog.simulation.consensus.SimulatedQuorum;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class SimulatedControllers {
     private final Simulation simulation;
     private final List<SimulatedNode> nodes;
     private SimulatedQuorum quorum;
+    private Duration deletionDelay = Duration.ZERO;
     private final Map<SimulatedNode, Controller> controllers = new LinkedHashMap<>();
     private MetadataImage committedImage = MetadataImage.EMPTY;
 
@@ -46,6 +48,15 @@ public final class SimulatedControllers {
         return quorum;
     }
 
+    public Duration getDeletionDelay() {
+        return deletionDelay;
+    }
+
+    /** Sets {@code deletion.delay.ms}, before the first start. */
+    public void setDeletionDelay(Duration delay) {
+        deletionDelay = delay;
+    }
+
     /** Starts the stopped controllers. */
     public void startControllers() {
         for (SimulatedNode node : nodes) {
@@ -53,7 +64,7 @@ public final class SimulatedControllers {
                 NodeEnvironment environment = node.start();
                 Controller controller = new Controller(
                         environment,
-                        TinyConfigs.createControllerConfig(getAddress(node)),
+                        TinyConfigs.createControllerConfig(getAddress(node), deletionDelay),
                         quorum.createLog(node),
                         simulation.getObjectStore().createClient(node));
                 controllers.put(node, controller);

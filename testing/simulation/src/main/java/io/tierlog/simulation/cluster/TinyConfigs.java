@@ -83,7 +83,7 @@ public final class TinyConfigs {
     }
 
     /** Returns the default timeouts with tiny sizes, so that a simulation reaches every limit. */
-    public static ControllerConfig createControllerConfig(Endpoint listenAddress) {
-        return ControllerConfig.createWithSizes(listenAddress, 8, 4096, 512, Duration.ZERO);
+    public static ControllerConfig createControllerConfig(Endpoint listenAddress, Duration deletionDelay) {
+        return ControllerConfig.createWithSizes(listenAddress, 8, 4096, 512, deletionDelay);
     }
 }

@@ -41,6 +41,7 @@ public final class FaultInjector {
     private final DiskFaults diskFaults;
     private final ClockFaults clockFaults;
     private final AdminChanges adminChanges;
+    private final DeletionChanges deletionChanges;
     private final List<FaultKind> enabledKinds;
     private final int meanIntervalMs;
     private @Nullable Timer nextFault;
@@ -57,6 +58,7 @@ public final class FaultInjector {
         this.linkFaults = new LinkFaults(simulation.getNetwork());
         this.diskFaults = new DiskFaults(cluster, workload);
         this.clockFaults = new ClockFaults(cluster, timer);
+        this.deletionChanges = new DeletionChanges(cluster, checker, workload, timer);
         this.adminChanges = new AdminChanges(cluster, checker, workload);
         List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
         Collections.shuffle(kinds, random);
@@ -89,6 +91,11 @@ public final class FaultInjector {
     /** Checks that no broker whose files are undamaged has treated any as damaged. */
     public void checkIntactDisks() {
         diskFaults.checkIntactDisks();
+    }
+
+    /** Runs until the topic is visible and has no hold. */
+    public void endDeletionChanges() {
+        deletionChanges.endChanges();
     }
 
     FaultTimer getTimer() {
@@ -172,6 +179,10 @@ public final class FaultInjector {
             case CREATE_PARTITIONS -> workload.requestPartition();
             case MIN_ISR_CHANGE -> adminChanges.changeMinIsrSize();
             case RETENTION_CHANGE -> changeRetention(node);
+            case DELETE_TOPIC -> deletionChanges.deleteTopic();
+            case UNDELETE -> runAfterDeletion(deletionChanges::undeleteTopic, partitionId);
+            case PURGE -> runAfterDeletion(deletionChanges::purgeTopic, partitionId);
+            case HOLD -> runAfterDeletion(deletionChanges::createHold, partitionId);
             case DELETE_RECORDS -> adminChanges.deleteRecords();
             case FLUSH ->
                 cluster.callLeader(partitionId, service -> {
@@ -182,6 +193,11 @@ public final class FaultInjector {
                     return service.flushPartition(partitionId, stopWrites, 2_000);
                 });
         }
+    }
+
+    private void runAfterDeletion(Runnable change, PartitionId partitionId) {
+        injectFault(random.nextInt(3) == 0 ? FaultKind.RETENTION_CHANGE : FaultKind.DELETE_RECORDS, partitionId);
+        timer.runLater(change);
     }
 
     private void losePowerInDiskOperation(SimulatedBroker broker) {

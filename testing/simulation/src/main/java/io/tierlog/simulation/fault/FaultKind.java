@@ -42,5 +42,11 @@ public enum FaultKind {
     /** A retention limit changes, often while the leader receives no metadata. */
     RETENTION_CHANGE,
     DELETE_RECORDS,
+    /** The topic is deleted, and undeleted within a second. Only in seeds with a long deletion delay. */
+    DELETE_TOPIC,
+    /** This and the next two kinds follow a DeleteRecords request or a change of the retention. */
+    UNDELETE,
+    PURGE,
+    HOLD,
     FLUSH
 }

@@ -88,7 +88,7 @@ final class ControlPlane {
         NodeEnvironment environment = node.start();
         Controller controller = new Controller(
                 environment,
-                TinyConfigs.createControllerConfig(getAddress(node)),
+                TinyConfigs.createControllerConfig(getAddress(node), Duration.ZERO),
                 quorum.createLog(node),
                 simulation.getObjectStore().createClient(node));
         controllers.put(node.getName(), controller);
