@@ -15,13 +15,16 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Checks that no held record, and none that an undelete must be able to restore, leaves a user topic. */
 public final class DeletionCheck {
+    /** Decides whether records are beyond a retention limit of {@code config}. */
+    public interface ExpiryPredicate {
+        boolean isExpired(PartitionId partitionId, OffsetRange offsets, TopicConfig config);
+    }
+
     private final SimulatedCluster cluster;
-    private final Function<PartitionId, @Nullable CommitHistory> findCommits;
+    private final ExpiryPredicate expiry;
 
     /** The holds that an operator has seen confirmed, and has not asked to delete. */
     private final Map<Hold, UUID> confirmedHolds = new LinkedHashMap<>();
@@ -34,9 +37,9 @@ public final class DeletionCheck {
 
     private MetadataImage previousImage = MetadataImage.EMPTY;
 
-    public DeletionCheck(SimulatedCluster cluster, Function<PartitionId, @Nullable CommitHistory> findCommits) {
+    public DeletionCheck(SimulatedCluster cluster, ExpiryPredicate expiry) {
         this.cluster = cluster;
-        this.findCommits = findCommits;
+        this.expiry = expiry;
     }
 
     /** From now on {@code hold} must protect its records, also after a restore. */
@@ -121,15 +124,10 @@ public final class DeletionCheck {
     /** Records may be removed if they were hidden by {@code maxHideTimeMs}, or if none of {@code configs} would keep them. */
     private void checkRemoval(
             PartitionId partitionId, OffsetRange offsets, long maxHideTimeMs, Set<TopicConfig> configs) {
-        CommitHistory commits = findCommits.apply(partitionId);
         long hideTimeMs = getHideTimes(partitionId).tailMap(offsets.endOffset()).values().stream()
                 .reduce(Long.MAX_VALUE, Math::min);
-        long nowNanos = cluster.getSimulation().getNowNanos();
-        if (commits != null
-                && hideTimeMs > maxHideTimeMs
-                && !configs.stream()
-                        .allMatch(config -> RetentionCheck.isExpired(
-                                commits, offsets.startOffset(), offsets.endOffset(), config, nowNanos))) {
+        if (hideTimeMs > maxHideTimeMs
+                && !configs.stream().allMatch(config -> expiry.isExpired(partitionId, offsets, config))) {
             throw new AssertionError("Undo: %s of partition=%s were removed %d ms before the end of the deletion delay"
                     .formatted(offsets, partitionId, hideTimeMs - maxHideTimeMs));
         }

@@ -65,8 +65,10 @@ public final class InvariantChecker {
 
     public InvariantChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
-        this.deletionCheck = new DeletionCheck(
-                cluster, partitionId -> observations.containsKey(partitionId) ? getCommits(partitionId) : null);
+        this.deletionCheck = new DeletionCheck(cluster, (partitionId, offsets, config) -> {
+            Observation observation = observations.get(partitionId);
+            return observation == null || isExpired(observation, offsets.startOffset(), offsets.endOffset(), config);
+        });
         this.survivalCheck = new SurvivalCheck(cluster);
         this.tailCheck = new TailCheck(cluster);
         this.bucket = cluster.getSimulation().getObjectStore().getBucket();
@@ -267,20 +269,23 @@ public final class InvariantChecker {
     /** One entry may hold both a removal and a later change of the settings, so either configuration justifies it. */
     private void checkRemoval(Observation observation, long previousOffset, long logStartOffset) {
         long startOffset = Math.max(previousOffset, observation.history.getDeletableEndOffset());
-        long nowNanos = cluster.getSimulation().getNowNanos();
         TopicConfig config = getConfig(observation);
         observation.history.checkCondition(
                 logStartOffset >= previousOffset
                         && Stream.of(config, Objects.requireNonNullElse(observation.config, config))
-                                .anyMatch(candidate -> RetentionCheck.isExpired(
-                                                observation.commits, startOffset, logStartOffset, candidate, nowNanos)
-                                        || observation.compaction.exceedsRetentionBytes(logStartOffset, candidate)),
+                                .anyMatch(candidate -> isExpired(observation, startOffset, logStartOffset, candidate)),
                 "Retention: logStartOffset moved from %d to %d, with deletableEndOffset=%d, retentionMs=%d and retentionBytes=%d",
                 previousOffset,
                 logStartOffset,
                 observation.history.getDeletableEndOffset(),
                 config.retentionMs(),
                 config.retentionBytes());
+    }
+
+    private boolean isExpired(Observation observation, long startOffset, long endOffset, TopicConfig config) {
+        long nowNanos = cluster.getSimulation().getNowNanos();
+        return RetentionCheck.isExpired(observation.commits, startOffset, endOffset, config, nowNanos)
+                || observation.compaction.exceedsRetentionBytes(endOffset, config);
     }
 
     private void checkReplicas(Observation observation, Partition partition) {
