@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -28,6 +29,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +110,10 @@ class UndeleteTest {
         byte[] secret = new byte[4000];
         new Random(1).nextBytes(secret);
         clients.createTopic(new NewTopic("personal", 1, (short) 3));
+        clients.createTopic(new NewTopic("idle", 3, (short) 3));
+        for (int index = 0; index < 3; index++) {
+            clients.produceValues(new TopicPartition("idle", index), List.of("open"));
+        }
         try (var producer = new KafkaProducer<>(
                 Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
                 new ByteArraySerializer(),
@@ -115,17 +121,30 @@ class UndeleteTest {
             producer.send(new ProducerRecord<>("personal", secret)).get();
         }
         assertThat(findFilesWith(secret)).anyMatch(path -> path.toString().endsWith(".wal"));
+        waitUntil(
+                "the record is in a tail object",
+                () -> findFilesWith(secret).stream()
+                        .anyMatch(path -> path.toString().contains("/tail/")));
         admin.deleteTopics(List.of("personal")).all().get();
         deleteRecords(1000);
         waitUntil(
                 "the deleted record is uploaded",
                 () -> findFilesWith(secret).stream()
                         .anyMatch(path -> path.toString().endsWith(".segment")));
+        // The open segments of other partitions keep the tail objects.
+        assertThat(findFilesWith(secret)).anyMatch(path -> path.toString().contains("/tail/"));
 
         ParallelCalls.applyToAll(List.of("personal", TOPIC), topic -> runCommand("topic purge --topic " + topic));
 
         assertThat(findFilesWith(secret)).isEmpty();
-        assertThat(RecoveryData.listSegmentKeys(cluster)).isEmpty();
+        Uuid idleId = admin.describeTopics(List.of("idle"))
+                .allTopicNames()
+                .get()
+                .get("idle")
+                .topicId();
+        assertThat(RecoveryData.listSegmentKeys(cluster))
+                .allMatch(key -> key.contains(
+                        new UUID(idleId.getMostSignificantBits(), idleId.getLeastSignificantBits()).toString()));
         assertThat(runFailingCommand("topic undelete --topic personal")).contains("has been purged");
         assertThat(runCommand("status")).doesNotContain("Pending deletion");
         assertThat(getEarliestOffset()).isEqualTo(1000);
