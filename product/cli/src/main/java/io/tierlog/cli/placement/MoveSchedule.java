@@ -59,7 +59,8 @@ final class MoveSchedule {
                 throw new CommandException("Another client has reassigned %s to %s meanwhile; run the command again"
                         .formatted(move.formatName(), partition.targetReplicas()));
             } else if (partition.writableLeaderId() != PartitionState.NO_LEADER) {
-                waitingMoves.add(move);
+                // A deletion and an undelete change the topic's name, which the request needs.
+                waitingMoves.add(new Move(partition, move.targetReplicas(), move.bytesPerReplica()));
             }
         }
         List<Move> startingMoves = new ArrayList<>();

@@ -48,6 +48,14 @@ class MoveScheduleTest {
     }
 
     @Test
+    void startsAMoveUnderTheCurrentNameOfItsTopic() {
+        PartitionId partitionId = partitions.getFirst().partitionId();
+        partitions.set(0, new PartitionPlacement("undeleted", partitionId, false, SOURCE, SOURCE, false, 1, 0, 1));
+
+        assertThat(advanceSchedule().startingMoves().getFirst().formatName()).isEqualTo("undeleted-0");
+    }
+
+    @Test
     void refusesToOverrideTheReassignmentOfAnotherClient() {
         partitions.set(4, createPartition(4, SOURCE, List.of(1, 2, 5), 1));
 
