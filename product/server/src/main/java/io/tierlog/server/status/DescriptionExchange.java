@@ -8,6 +8,11 @@ import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
+import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
+import io.tierlog.common.io.Worker;
+import java.util.concurrent.Callable;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.server.operator.BrokerDescription;
@@ -30,12 +35,14 @@ public final class DescriptionExchange {
 
     private final Network network;
     private final EventLoop loop;
+    private final Worker worker;
     private volatile Supplier<CompletableFuture<BrokerDescription>> localDescription =
             () -> CompletableFuture.failedFuture(new IOException("The broker is starting"));
 
-    public DescriptionExchange(Network network, EventLoop loop) {
-        this.network = network;
+    public DescriptionExchange(NodeEnvironment environment, EventLoop loop) {
+        this.network = environment.network();
         this.loop = loop;
+        this.worker = environment.threads().createWorker("status-page", 1, Threads.Priority.BACKGROUND);
     }
 
     /** Returns the service, the first extra one of the broker's replication port. Thread-safe. */
@@ -44,8 +51,8 @@ public final class DescriptionExchange {
             FrameReceiver receiver = new FrameReceiver();
             receiver.closeAfterCompletion(connection);
             loop.handleCompletion(
-                    localDescription.get(),
-                    description -> connection.send(Unpooled.wrappedBuffer(OperatorProtocol.encodeResult(description))),
+                    localDescription.get().thenCompose(description -> worker.submit(() -> OperatorProtocol.encodeResult(description))),
+                    frame -> connection.send(Unpooled.wrappedBuffer(frame)),
                     _ -> connection.close());
             return receiver;
         });
@@ -61,7 +68,12 @@ public final class DescriptionExchange {
         FrameReceiver receiver = new FrameReceiver();
         receiver.closeAfterCompletion(network.connect(
                 broker.replicationAddress(), Broker.getExtraServiceIndex(broker.shardCount()), loop, receiver));
-        return receiver.frame.thenApply(frame -> frame.flatMap(DescriptionExchange::decodeDescription));
+        return receiver.frame.thenCompose(frame -> runOnWorker(() -> frame.flatMap(DescriptionExchange::decodeDescription)));
+    }
+
+    /** Runs {@code task}, which converts megabytes of JSON, on a thread that yields to the shards. The result completes on the event loop. */
+    <T> CompletableFuture<T> runOnWorker(Callable<T> task) {
+        return Futures.completeOn(loop, worker.submit(task));
     }
 
     private static Optional<BrokerDescription> decodeDescription(ByteBuffer frame) {
