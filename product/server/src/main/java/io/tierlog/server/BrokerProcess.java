@@ -81,7 +81,7 @@ public final class BrokerProcess implements AutoCloseable {
                 environment, config, system.getSecurity(), budget.descriptors().httpConnections());
         NodeSecurity security = system.getSecurity();
         AccessPolicy policy = AccessPolicy.createForNode(security.config(), security.secret());
-        DescriptionExchange descriptionExchange = new DescriptionExchange(environment, http.getEventLoop());
+        DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
         ForwardedRequests forwardedRequests =
                 new ForwardedRequests(environment.threads().createEventLoop("forwarded-requests"), policy);
         Broker broker = Broker.start(

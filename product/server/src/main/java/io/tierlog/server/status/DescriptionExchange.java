@@ -8,11 +8,6 @@ import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
-import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.io.Threads;
-import io.tierlog.common.io.Worker;
-import java.util.concurrent.Callable;
-import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.server.operator.BrokerDescription;
@@ -35,14 +30,12 @@ public final class DescriptionExchange {
 
     private final Network network;
     private final EventLoop loop;
-    private final Worker worker;
     private volatile Supplier<CompletableFuture<BrokerDescription>> localDescription =
             () -> CompletableFuture.failedFuture(new IOException("The broker is starting"));
 
-    public DescriptionExchange(NodeEnvironment environment, EventLoop loop) {
-        this.network = environment.network();
+    public DescriptionExchange(Network network, EventLoop loop) {
+        this.network = network;
         this.loop = loop;
-        this.worker = environment.threads().createWorker("status-page", 1, Threads.Priority.BACKGROUND);
     }
 
     /** Returns the service, the first extra one of the broker's replication port. Thread-safe. */
@@ -51,8 +44,8 @@ public final class DescriptionExchange {
             FrameReceiver receiver = new FrameReceiver();
             receiver.closeAfterCompletion(connection);
             loop.handleCompletion(
-                    localDescription.get().thenCompose(description -> worker.submit(() -> OperatorProtocol.encodeResult(description))),
-                    frame -> connection.send(Unpooled.wrappedBuffer(frame)),
+                    localDescription.get(),
+                    description -> connection.send(Unpooled.wrappedBuffer(OperatorProtocol.encodeResult(description))),
                     _ -> connection.close());
             return receiver;
         });
@@ -68,12 +61,7 @@ public final class DescriptionExchange {
         FrameReceiver receiver = new FrameReceiver();
         receiver.closeAfterCompletion(network.connect(
                 broker.replicationAddress(), Broker.getExtraServiceIndex(broker.shardCount()), loop, receiver));
-        return receiver.frame.thenCompose(frame -> runOnWorker(() -> frame.flatMap(DescriptionExchange::decodeDescription)));
-    }
-
-    /** Runs {@code task}, which converts megabytes of JSON, on a thread that yields to the shards. The result completes on the event loop. */
-    <T> CompletableFuture<T> runOnWorker(Callable<T> task) {
-        return Futures.completeOn(loop, worker.submit(task));
+        return receiver.frame.thenApply(frame -> frame.flatMap(DescriptionExchange::decodeDescription));
     }
 
     private static Optional<BrokerDescription> decodeDescription(ByteBuffer frame) {

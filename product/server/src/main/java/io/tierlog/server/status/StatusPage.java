@@ -107,10 +107,10 @@ public final class StatusPage {
                                 answer.ifPresent(description -> descriptions.put(description.brokerId(), description))))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(fetches)
-                .thenCompose(_ -> exchange.runOnWorker(() -> encodeDocument(new Document(
+                .thenApply(_ -> encodeDocument(new Document(
                         timeMs,
                         metadata.getBrokerId(),
-                        ClusterStatus.joinDescriptions(snapshot.description(), descriptions, Map.of())))));
+                        ClusterStatus.joinDescriptions(snapshot.description(), descriptions, Map.of()))));
     }
 
     private HttpContent encodeDocument(Document content) {
