@@ -35,3 +35,31 @@ would race with brokers that discard logs of the same topic id, and would need a
 The first version had a permanent timer, and failed the test that an idle shard causes no events. Checkpoints now start the timer.
 Cutting every reused segment file after a minute would end the gain of reuse, since a 256 MiB segment takes minutes to fill. Only
 files that are hardly written are cut, and a purge cuts all.
+
+The size of a reused file's old end was only in memory. A segment that was open during a restart therefore kept deleted records, even through
+a purge. Start-up now treats whatever follows the next write position of an open segment as such an end. Storing the size in the checkpoint would have needed a new format.
+
+## Findings of the simulator and the history check
+
+| Finding | Cause |
+|---|---|
+| A removal within the delay on a compacted topic | The check: it counted produced bytes against `retention.bytes`, but compaction can enlarge a partition. Both retention checks now share one predicate |
+| `broker drain` retried until its timeout | It started moves under the topic's name at planning time, which a deletion or an undelete changes |
+
+Of 6,400 default seeds with the new faults, three failed, all under `FULL_DISKS`. Of 2,000 seeds in which they were half of all faults, and half of which had a `restore`, two failed:
+an answer that was in flight during the restore misled the check of the earliest offset, and a retried batch inside a gap was acknowledged as a duplicate. None removed a held or hidden record.
+
+## Cost of the status page and of scrapes
+
+The goal was no change of live p99 with 3,000 partitions and 500 groups. It is missed. The method is in [monitoring](../docs/monitoring.md#cost); each run was ended
+before the generator's final comparison of digests.
+
+| Variant | p99 in ms, unobserved and then observed |
+|---|---|
+| 10,000 records/s, with a saturated generator | 116, 150 |
+| 3,000 records/s | 61, 75; 60, 69 |
+| 3,000 records/s; JSON conversion and lag sums on background threads | 61, 82; 48, 52; 52, 65 |
+
+The guess that the HTTP thread takes the shard's CPU time was wrong or incomplete: the lower priority gained nothing. The commit "Convert status documents on a
+background thread" has that conversion, and the next one removes it. Sampling the lag of 1.5 million offsets does not show in p99. Scrapes (55 KB) and the page (1.7 MB, from a description of
+every replica on every broker) were not measured apart. The next thing to try is a smaller document: only the leaders' replicas, and only the rows that the page shows.

@@ -81,7 +81,8 @@ class PlantedFaultTest {
         survivalCheck.acceptUnreachableCopies(partitionId);
         checkGap(0, 1 << 24);
         eraseDisks(cluster.getBrokers());
-        assertThatThrownBy(survivalCheck::checkRecovery).hasMessageContaining("no disk has the skipped record at offset=0");
+        assertThatThrownBy(survivalCheck::checkRecovery)
+                .hasMessageContaining("no disk has the skipped record at offset=0");
     }
 
     @Test
