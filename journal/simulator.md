@@ -169,6 +169,7 @@ The first 3,200 seeds had passed but one. Of 100,000 on commit bfbf405, 71 faile
 | Skipped uploads made a bucket without a first snapshot look foreign, for good | 78727 | Only objects count as history |
 | Two leaders with full disks resigned to each other 3,859 times, which aborted every upload | 37518 | Full followers leave the ISR first |
 | The capacity was exceeded, in all but two by `quarantine/` | 35 seeds | It is counted in full, and so is the copy that a repair writes beside a damaged segment |
+| Leaders that were cut off from each other each accepted `acks=1` writes for a second after their election, until uncommitted records filled every disk | 3938 of a later commit | The limit of uncommitted bytes also holds until a leader has committed its epoch |
 | Checker: commits of a broker that was not yet ready went unobserved | 7 seeds | Its logs are read too |
 | Checker: an isolated leader's earliest offset; records that a restore brought back were not read; a slow consumer's timeout | 8 seeds | Corrected |
 | `quarantine/` fills a small volume, so the broker rejoins only after the operator deletes it | 7 seeds, such as 34382 | The broker deletes it once it is proved redundant. The first proof accepted a read-only leader, which a scenario refuted |

@@ -225,6 +225,8 @@ public final class Disasters {
             faults.stopFaults();
             cluster.waitUntilHealthy();
             workload.getAllPartitions().forEach(partitionId -> cluster.flushPartition(partitionId, false));
+            diskFaults.checkIntactDisks();
+            operator.deleteQuarantines();
             diskFaults.forgetFaults();
         }
     }

@@ -7,7 +7,11 @@ import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.Workload;
+import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
+import io.tierlog.storage.Quarantine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +56,18 @@ public final class Operator {
         simulation.getNodes().forEach(SimulatedNode::losePower);
         cluster.getControllers().restoreFromBucket();
         checker.acceptRestore();
+    }
+
+    /** Deletes {@code quarantine/} on every broker of a healthy cluster. After a later loss of records, no broker would. */
+    public void deleteQuarantines() {
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            try {
+                new Quarantine(broker.getNode().getDisk().getFileAccess(), SimulatedBroker.DATA_DIRECTORY)
+                        .deleteFiles();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     /** Runs until the partitions that the workload has requested exist, so that no request adds one later. */
