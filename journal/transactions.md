@@ -54,5 +54,33 @@ commit can be reported, but an aborted record that a reader has seen cannot be t
 ## Speed
 
 The goal was twice Kafka's rate and half its commit p99; the figures are in `docs/performance.md`. The rate is 4.5 times Kafka's with 32 producers and
-12 times with 256. The commit p99 is missed: it is 13 to 15% above Kafka's, at those higher rates. A commit is one replicated write in both systems, and
-Tierlog's is synced. It was not profiled. Not tried: more than one coordinator entry in flight, and a comparison at equal rates.
+12 times with 256. The commit p99 is missed: it is 13 to 15% above Kafka's, at those higher rates.
+
+**Roofline.** A commit is one client round trip and one replicated write in both systems, and Tierlog's write includes a sync on three disks. Kafka's rate is low
+because a producer's next transaction waits for the markers, which its commit time does not include. So half of Kafka's commit p99 would need a synced
+write in half the time of an unsynced one. Answering before the decision is durable would reach that, and is excluded by the guarantees.
+
+**Profile and designs.** A prototype timed, in `LogWriter`, how long a response waits for the previous entry, and the replicated write. Each row is one run on a VM with
+8 AMD EPYC cores for all nodes and 32 producers: the last 10 s of 80 s, in milliseconds. The two inner times are those of one broker over 4 s.
+
+| At most 600 transactions/s | Commit p50 | Commit p99 | Wait p50, p99 | Write p50, p99 |
+|---|---|---|---|---|
+| Kafka 4.4 (549/s) | 1.3 | 5.3 | | |
+| Tierlog (595/s) | 1.5 | 5.0 | 0.0, 2.0 | 1.2, 3.4 |
+| 16 entries in flight | 2.0 | 6.6 | 0.0, 0.5 | 1.6, 5.1 |
+| 96 coordinator partitions instead of 16 | 2.1 | 15.9 | 0.0, 2.7 | 1.7, 5.0 |
+| No minimum intervals between syncs and pulls | 2.2 | 8.4 | 0.0, 2.2 | 1.4, 3.7 |
+
+| Closed loop, on a second VM | Transactions/s | Commit p99 | Wait p50, p99 | Write p50, p99 |
+|---|---|---|---|---|
+| Kafka 4.4 | 715 | 6.0 | | |
+| Tierlog | 824 | 37.4 | 2.1, 25.0 | 6.6, 30.5 |
+| 16 entries in flight | 1,206 | 24.8 | 0.0, 2.2 | 4.6, 16.4 |
+| 96 coordinator partitions | 1,520 | 17.9 | 0.0, 6.4 | 3.0, 12.3 |
+| No minimum intervals | 1,613 | 19.8 | 0.8, 8.0 | 3.5, 13.1 |
+
+At equal rates the replicated write is 80% of the median commit, and its p99 alone is above the goal of 2.7 ms, so removing the wait cannot reach the goal.
+Several entries in flight do remove the wait. That prototype is unsafe, since a refused append could be followed by an accepted one, and it is not in the history.
+No design was adopted. The runs cannot rank them: the rate of the closed loop was still rising after 80 s, it rose with each system's position in the order, and
+earlier windows of the first table had a p99 of up to 52 ms. With a warm-up of 12 s, which was the first attempt, every figure was several times worse.
+On that second VM, Tierlog's rate was only 1.2 times Kafka's; the published comparison has separate cores for each broker and for the clients.
