@@ -14,7 +14,7 @@ machine sets the cluster's p99: 50 ms syncs on one of six brokers raised it from
 The controller compares each probe with the peers' highest value of the last 5 s. The demotion is a field of the registration, so leaders
 read it from their image and admit the broker without another decision when an ISR needs it.
 
-**Results.** [performance.md](../docs/performance.md#slow-broker) has the nine faults of one verified run. Each broker was demoted once, 2.6 to 3.6 s
+**Results.** [measurements-after-0.1.0.md](measurements-after-0.1.0.md#slow-broker) has the nine faults of one verified run. Each broker was demoted once, 2.6 to 3.6 s
 after its fault began, and returned 31 s after it ended; a second demotion lasted 30 s longer. That run preceded the change below. One delay
 afterwards took 5.3 s to detect, and p99 stayed above 50 ms for 8 s.
 

@@ -113,7 +113,7 @@ records arrived 60 to 67 s late, which fits a correct expiry; the 1.2 million th
 
 ## Three and twelve brokers with demotion and replica groups
 
-Neither size met 50 ms; [performance.md](../docs/performance.md#separate-machines) has the figures. The relay, which is the floor, did not meet it reliably either.
+Neither size met 50 ms; [measurements-after-0.1.0.md](measurements-after-0.1.0.md#separate-machines) has the figures. The relay, which is the floor, did not meet it reliably either.
 
 With 12 brokers, two disturbed machines were replaced first, and the host of another then withheld 1.8 to 2.5 CPUs. In the last two runs its group's mean Produce time was 22 to 27 ms,
 against 6 to 8 ms elsewhere. Six of the twelve generators had a p99 of 26 to 53 ms, the others 82 to 162 ms. A machine had about 4 CPUs busy: shards 1.75, WAL
