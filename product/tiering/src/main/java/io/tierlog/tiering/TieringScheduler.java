@@ -34,7 +34,7 @@ final class TieringScheduler implements ShardTiering {
 
     /**
      * Under load every log changes within {@link #LOG_CHANGE_DELAY}. Each round evaluates a part of them in the order of
-     * their changes, and reaches any of them within this many rounds. See journal/interval-polling.md.
+     * their changes, and reaches any of them within this many rounds. See journal/ingest-rates.md.
      */
     private static final int MAX_LOG_CHANGE_ROUNDS = 10;
 
