@@ -226,8 +226,8 @@ final class Replica implements PartitionReplication.Listener {
     }
 
     @Override
-    public CompletableFuture<Long> replayTail(MetadataImage image, long endOffset) {
-        return tail.replayTail(image, log, endOffset);
+    public CompletableFuture<Long> replayTail(MetadataImage image, long endOffset, Runnable diskFullListener) {
+        return tail.replayTail(image, log, endOffset, diskFullListener);
     }
 
     private ReadablePartition createReadablePartition(Partition partition) {

@@ -26,14 +26,14 @@ final class ShardTailAccess {
         return uploads;
     }
 
-    CompletableFuture<Long> replayTail(MetadataImage image, LocalLog log, long endOffset) {
-        return tiering.getTailReplayer()
-                .replayTail(
-                        loop,
-                        image,
-                        log,
-                        endOffset,
-                        sizeBytes -> logStore.hasAppendCapacity(sizeBytes)
-                                && tiering.getDiskBudget().checkSpace(sizeBytes));
+    /** {@code diskFullListener} runs whenever the replay waits for disk space. */
+    CompletableFuture<Long> replayTail(MetadataImage image, LocalLog log, long endOffset, Runnable diskFullListener) {
+        return tiering.getTailReplayer().replayTail(loop, image, log, endOffset, sizeBytes -> {
+            if (!tiering.getDiskBudget().checkSpace(sizeBytes)) {
+                diskFullListener.run();
+                return false;
+            }
+            return logStore.hasAppendCapacity(sizeBytes);
+        });
     }
 }

@@ -65,7 +65,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         CompletableFuture<byte[]> readRemoteProducerSnapshot();
 
         /** Appends the records of tail objects below {@code endOffset}, until the result is cancelled, and returns the log's end offset. */
-        CompletableFuture<Long> replayTail(MetadataImage image, long endOffset);
+        CompletableFuture<Long> replayTail(MetadataImage image, long endOffset, Runnable diskFullListener);
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(PartitionReplication.class);
@@ -89,6 +89,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     private @Nullable SegmentRepairer repairer;
     private CompletableFuture<?> lastLogChange = CompletableFuture.completedFuture(null);
     private boolean uploadingForRecovery;
+    private boolean hasRecoveryUploader;
 
     /** The leader epoch in which the log's irreplaceable segments were last retained. */
     private int retentionEpoch = LogPosition.NO_EPOCH;
@@ -425,8 +426,18 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         listener.onOpenSegmentDamaged();
         log.advanceHighWatermark(endOffset);
         uploadingForRecovery = true;
-        listener.onRecoveryUploadStarted(state.leaderEpoch());
+        requestRecoveryUploads();
         return true;
+    }
+
+    /** A replay calls it only when the disk is full, because disk pressure closes segments where no other replica does. */
+    private void requestRecoveryUploads() {
+        if (hasRecoveryUploader) {
+            listener.onSegmentsChanged();
+        } else {
+            hasRecoveryUploader = true;
+            listener.onRecoveryUploadStarted(getState().leaderEpoch());
+        }
     }
 
     /** Cuts or resets the log to {@code start} and starts the role again, or replays the tail if the log ends there. */
@@ -463,7 +474,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                 log.getEndOffset(),
                 endOffset,
                 log.getPartitionId());
-        Role.ReplayingTail replaying = new Role.ReplayingTail(listener.replayTail(cluster.getImage(), endOffset));
+        Role.ReplayingTail replaying = new Role.ReplayingTail(listener.replayTail(cluster.getImage(), endOffset, this::requestRecoveryUploads));
         role = replaying;
         loop.handleCompletion(
                 replaying.replay(),
@@ -492,8 +503,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     }
 
     private void stopRecoveryUpload() {
-        if (uploadingForRecovery) {
-            uploadingForRecovery = false;
+        uploadingForRecovery = false;
+        if (hasRecoveryUploader) {
+            hasRecoveryUploader = false;
             listener.onRecoveryUploadEnded();
         }
     }

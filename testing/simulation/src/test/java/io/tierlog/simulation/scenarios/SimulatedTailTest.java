@@ -141,6 +141,24 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         verifyHistory();
     }
 
+    @RepeatedTest(SEED_COUNT / 2)
+    void replaysATailThatExceedsTheDisk() {
+        startCluster();
+        changeSetting("segment.bytes", "10000000");
+        do {
+            producer.produceBatches(1);
+            simulation.runFor(Duration.ofMillis(100));
+        } while (getLog(leader).getSegments().getLast().getSizeBytes() < 400_000);
+        simulation.runFor(RECOVERY_POINT);
+        long endOffset = getCommittedEndOffset();
+        cluster.getBrokers().forEach(broker -> broker.setCapacityBytes(250_000));
+
+        eraseBrokers(false);
+
+        assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
+        verifyHistory();
+    }
+
     @RepeatedTest(6)
     void startsTheGapAtADamagedObjectAndKeepsItsSuccessors(RepetitionInfo repetition) {
         startCluster();
@@ -252,8 +270,12 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
 
     private void startWithRemoteAcknowledgements() {
         startCluster();
+        changeSetting("remote.ack.enable", "true");
+    }
+
+    private void changeSetting(String name, String value) {
         simulation.await(cluster.sendToController(new ControllerRequest.AlterTopicSettings(
-                partitionId.topicId(), new TreeMap<>(Map.of("remote.ack.enable", "true")), List.of(), false, false)));
+                partitionId.topicId(), new TreeMap<>(Map.of(name, value)), List.of(), false, false)));
         simulation.runFor(Duration.ofSeconds(2));
     }
 
