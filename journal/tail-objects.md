@@ -27,6 +27,9 @@ partition with `segment.ms` of a week keeps every other topic's records in the b
 - **A wrong acknowledgement**, in 1 of 3,200 seeds. Segments upload in parallel, so a later one can survive while an earlier one is lost. Its footer has the producer
   state of both, and the retry of a lost batch was answered as a duplicate, with an offset inside the gap. The model cannot show this: it has no producers. The retry now
   gets `OUT_OF_ORDER_SEQUENCE_NUMBER`. A retry that five later batches have overtaken has no known offset, and remains a documented limit.
+  Once retention has passed such a gap, the metadata forgets it and the retry succeeds again. No reader can tell that from an expired record, so the simulator accepts it.
+- **A replay that never ended**, in about 1 of 1,000 seeds: the tail was larger than the recovering broker's free space, and uploads began only after the replay. They now
+  begin when the replay finds the disk full, and no sooner, because disk pressure closes segments at offsets where no other replica has a boundary.
 - The first version of the conditional write check waited for each response. One PUT that hung then delayed every remote acknowledgement of the broker; it is hedged now.
 - The history check at first reported 11 early acknowledgements that were none. Consumers had read these records, the producers had got no answer, and their retries
   were acknowledged after the recovery, at new offsets. It now counts only an acknowledgement of the lost offset.

@@ -474,7 +474,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                 log.getEndOffset(),
                 endOffset,
                 log.getPartitionId());
-        Role.ReplayingTail replaying = new Role.ReplayingTail(listener.replayTail(cluster.getImage(), endOffset, this::requestRecoveryUploads));
+        Role.ReplayingTail replaying = new Role.ReplayingTail(
+                listener.replayTail(cluster.getImage(), endOffset, this::requestRecoveryUploads));
         role = replaying;
         loop.handleCompletion(
                 replaying.replay(),

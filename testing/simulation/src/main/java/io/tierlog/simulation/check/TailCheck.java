@@ -47,7 +47,10 @@ public final class TailCheck {
     /** Checks that the bucket has every record below {@code endOffset}, as an acknowledgement with {@code remote.ack.enable} states. */
     public void checkAcknowledgement(PartitionId partitionId, CommitHistory commits, long endOffset) {
         long storedEndOffset = findStoredEndOffset(partitionId, commits, listExtents(partitionId));
-        if (endOffset > storedEndOffset || commits.skipGaps(endOffset - 1) >= endOffset) {
+        // The metadata forgets a gap below the log start offset, where a surviving record would be removed too.
+        boolean isLost = commits.skipGaps(endOffset - 1) >= endOffset
+                && endOffset > cluster.getPartition(partitionId).remoteLog().logStartOffset();
+        if (endOffset > storedEndOffset || isLost) {
             throw new AssertionError(
                     "Early acknowledgement: endOffset=%d is acknowledged, but the bucket ends at offset=%d with gaps=%s (partition=%s)"
                             .formatted(endOffset, storedEndOffset, commits.getGaps(), partitionId));
