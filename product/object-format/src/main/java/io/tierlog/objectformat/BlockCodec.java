@@ -2,6 +2,7 @@ package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tierlog.common.format.BatchBlockEncoder;
 import io.tierlog.common.format.Checksums;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
@@ -16,6 +17,10 @@ public final class BlockCodec {
     public BlockCodec(ByteBufAllocator allocator) {
         this.allocator = allocator;
         this.zstd = new ZstdCodec(allocator);
+    }
+
+    BatchBlockEncoder createBatchEncoder() {
+        return new BatchBlockEncoder(zstd);
     }
 
     /** Returns a new buffer with the readable bytes of {@code source} compressed, or null if that saves under 1/8. */

@@ -2,8 +2,9 @@ package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierlog.common.format.BatchBlock;
+import io.tierlog.common.format.BatchBlockEncoder;
 import io.tierlog.common.format.Checksums;
-import io.tierlog.common.format.CompressionBackoff;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.transaction.SegmentTransactions;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentEncoder implements AutoCloseable {
     private static final int CHUNKS_PER_READ = 4;
-    private static final int MAX_SKIPPED_CHUNKS = 32;
 
     /** Blocking reads of a segment's verified batches. */
     public interface BatchReader {
@@ -27,19 +27,44 @@ public final class SegmentEncoder implements AutoCloseable {
          * and otherwise at most {@code maxBytes}. The caller releases them.
          */
         ByteBuf readBatches(long offset, long limitOffset, int maxBytes) throws IOException;
+
+        /** Returns the batch position of the first compressed block at or after {@code position} that can be copied; without one, at least the segment's size. */
+        default long findChunkPosition(long position) throws IOException {
+            return Long.MAX_VALUE;
+        }
+
+        /** Returns the block at a result of {@link #findChunkPosition}, with a verified checksum. The caller releases its stored bytes. */
+        default BatchBlock readChunk(long position) throws IOException {
+            throw new IOException("No chunk starts at position=" + position);
+        }
     }
 
-    /** The closed segment to encode, as its log describes it. */
+    /** What determines the stored bytes of a chunk, given the chunks before it. */
+    public record ChunkLayout(long endOffset, boolean isCompressed) {
+        public static List<ChunkLayout> describeChunks(SegmentFooter footer) {
+            return footer.chunks().stream()
+                    .map(chunk ->
+                            new ChunkLayout(chunk.endOffset(), chunk.block().codec() != StoredBlock.Codec.NONE))
+                    .toList();
+        }
+    }
+
+    /**
+     * The closed segment to encode, as its log describes it.
+     *
+     * @param layout the chunks of an earlier object that is to be reproduced, or empty
+     */
     public record Source(
             BatchReader reader,
             long endOffset,
             int dataEpoch,
             long checksum,
             byte[] producerSnapshot,
-            SegmentTransactions transactions) {
+            SegmentTransactions transactions,
+            List<ChunkLayout> layout) {
         /** Creates a source without transactions. */
         public Source(BatchReader reader, long endOffset, int dataEpoch, long checksum, byte[] producerSnapshot) {
-            this(reader, endOffset, dataEpoch, checksum, producerSnapshot, SegmentTransactions.NONE);
+            this(reader, endOffset, dataEpoch, checksum, producerSnapshot, SegmentTransactions.NONE, List.of());
         }
     }
 
@@ -47,7 +72,7 @@ public final class SegmentEncoder implements AutoCloseable {
     private final int chunkBytes;
     private final SegmentFooter.Identity identity;
     private final Source source;
-    private final CompressionBackoff backoff = new CompressionBackoff(1, MAX_SKIPPED_CHUNKS);
+    private final BatchBlockEncoder batchEncoder;
     private final List<Chunk> chunks = new ArrayList<>();
 
     private ByteBuf unencodedBatches = Unpooled.EMPTY_BUFFER;
@@ -61,6 +86,7 @@ public final class SegmentEncoder implements AutoCloseable {
 
     public SegmentEncoder(BlockCodec codec, int chunkBytes, SegmentFooter.Identity identity, Source source) {
         this.codec = codec;
+        this.batchEncoder = codec.createBatchEncoder();
         this.chunkBytes = chunkBytes;
         this.identity = identity;
         this.source = source;
@@ -111,7 +137,7 @@ public final class SegmentEncoder implements AutoCloseable {
             encodeNextChunk();
         } else if (producerSnapshot == null) {
             Fields.checkEqual("The source of key=" + identity.formatKey(), "checksum", checksum, source.checksum());
-            producerSnapshot = encodeBlock(Unpooled.wrappedBuffer(source.producerSnapshot()), true);
+            producerSnapshot = encodeSnapshot(Unpooled.wrappedBuffer(source.producerSnapshot()));
         } else {
             footer = new SegmentFooter(
                     identity,
@@ -125,49 +151,59 @@ public final class SegmentEncoder implements AutoCloseable {
     }
 
     private void encodeNextChunk() throws IOException {
+        BatchBlock batches = source.layout().isEmpty()
+                ? readNextChunk()
+                : reproduceChunk(source.layout().get(chunks.size()));
+        pendingBytes = batches.stored();
+        // The segment checksum covers the offsets, so this also proves that a copied chunk continues the previous one.
+        Fields.checkEqual("The chunk at offset=" + nextOffset, "startChecksum", batches.startChecksum(), checksum);
+        StoredBlock block = new StoredBlock(
+                nextPosition,
+                pendingBytes.readableBytes(),
+                batches.sizeBytes(),
+                batches.isCompressed() ? StoredBlock.Codec.ZSTD : StoredBlock.Codec.NONE,
+                batches.checksum());
+        chunks.add(new Chunk(nextOffset, batches.endOffset(), batches.maxTimestamp(), nextBatchPosition, block));
+        nextOffset = batches.endOffset();
+        nextPosition = block.getEndPosition();
+        nextBatchPosition += batches.sizeBytes();
+        checksum = batches.endChecksum();
+    }
+
+    /** Copies the source's own chunk if one starts here. Otherwise it compresses batches that precede the next such chunk. */
+    private BatchBlock readNextChunk() throws IOException {
         if (!unencodedBatches.isReadable()) {
             unencodedBatches.release();
             unencodedBatches = Unpooled.EMPTY_BUFFER;
-            unencodedBatches =
-                    source.reader().readBatches(nextOffset, source.endOffset(), CHUNKS_PER_READ * chunkBytes);
-        }
-        ByteBuf batches = unencodedBatches;
-        long startOffset = nextOffset;
-        long maxTimestamp = Long.MIN_VALUE;
-        int sizeBytes = 0;
-        int precompressedBytes = 0;
-        while (sizeBytes < batches.readableBytes()) {
-            int index = batches.readerIndex() + sizeBytes;
-            int batchBytes = RecordBatches.getSizeBytes(batches, index);
-            if (sizeBytes > 0 && sizeBytes + batchBytes > chunkBytes) {
-                break;
+            long precedingBytes = source.reader().findChunkPosition(nextBatchPosition) - nextBatchPosition;
+            if (precedingBytes == 0) {
+                BatchBlock chunk = source.reader().readChunk(nextBatchPosition);
+                if (chunk.sizeBytes() <= chunkBytes || chunk.batchCount() == 1) {
+                    return chunk;
+                }
+                chunk.stored().release();
+                precedingBytes = chunk.sizeBytes();
             }
-            checksum = RecordBatches.updateChecksum(checksum, batches, index);
-            maxTimestamp = Math.max(maxTimestamp, RecordBatches.getMaxTimestamp(batches, index));
-            nextOffset = RecordBatches.getEndOffset(batches, index);
-            // Batches of a few records still shrink when they are compressed together, whatever their own codec is.
-            if (RecordBatches.getCodecId(batches, index) != 0 && batchBytes >= 4096) {
-                precompressedBytes += batchBytes;
-            }
-            sizeBytes += batchBytes;
+            unencodedBatches = source.reader().readBatches(nextOffset, source.endOffset(), (int)
+                    Math.min(precedingBytes, (long) CHUNKS_PER_READ * chunkBytes));
         }
-        StoredBlock block = encodeBatches(batches.readSlice(sizeBytes), precompressedBytes > sizeBytes / 4 * 3);
-        chunks.add(new Chunk(startOffset, nextOffset, maxTimestamp, nextBatchPosition, block));
-        nextBatchPosition += sizeBytes;
+        return batchEncoder.encodeBlock(
+                unencodedBatches.readSlice(RecordBatches.findPrefixBytes(unencodedBatches, chunkBytes)), checksum);
     }
 
-    /** A precompressed chunk counts as a skipped one. The repair of an object depends on the same choices. */
-    private StoredBlock encodeBatches(ByteBuf batches, boolean precompressed) {
-        if (backoff.skipInput() || precompressed) {
-            return encodeBlock(batches, false);
+    private BatchBlock reproduceChunk(ChunkLayout layout) throws IOException {
+        ByteBuf batches = Unpooled.buffer();
+        while (!batches.isReadable() || RecordBatches.findEndOffset(batches) < layout.endOffset()) {
+            long offset = batches.isReadable() ? RecordBatches.findEndOffset(batches) : nextOffset;
+            ByteBuf run = source.reader().readBatches(offset, layout.endOffset(), chunkBytes);
+            batches.writeBytes(run);
+            run.release();
         }
-        StoredBlock block = encodeBlock(batches, true);
-        backoff.recordAttempt(block.codec() != StoredBlock.Codec.NONE);
-        return block;
+        return batchEncoder.encodeBlock(batches, checksum, layout.isCompressed());
     }
 
-    private StoredBlock encodeBlock(ByteBuf contents, boolean attemptCompression) {
-        ByteBuf compressed = attemptCompression && contents.isReadable() ? codec.compressBlock(contents) : null;
+    private StoredBlock encodeSnapshot(ByteBuf contents) {
+        ByteBuf compressed = contents.isReadable() ? codec.compressBlock(contents) : null;
         pendingBytes = compressed != null ? compressed : contents.retain();
         StoredBlock block = new StoredBlock(
                 nextPosition,

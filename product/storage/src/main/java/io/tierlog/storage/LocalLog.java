@@ -126,6 +126,9 @@ public interface LocalLog {
     /** Returns the bytes of all batches, whether in segment files or still only in the WAL. */
     long getSizeBytes();
 
+    /** Returns the sum of {@link LocalSegment#getStoredBytes}. */
+    long getStoredBytes();
+
     /**
      * Returns a reader of the file of {@code segment} that covers at least the offsets below {@code minEndOffset}, and
      * writes cached batches to the file first if necessary. It holds no resource. The future fails if the segment is

@@ -14,6 +14,9 @@ public interface LocalSegment {
     /** Returns the size of the batches. */
     long getSizeBytes();
 
+    /** Returns the size of the batches on the disk. Those that are not in the file yet count uncompressed. */
+    long getStoredBytes();
+
     long getMaxTimestamp();
 
     /** Returns the checksum of the batches, which depends only on their bytes and so is equal on every replica. */

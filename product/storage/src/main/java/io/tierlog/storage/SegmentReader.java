@@ -2,6 +2,8 @@ package io.tierlog.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.BatchBlock;
+import io.tierlog.common.io.DiskFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,4 +30,16 @@ public interface SegmentReader {
     /** Returns the first record with the highest timestamp in {@code range}, or null if it has no record. */
     @Nullable
     TimestampMatch findMaxTimestamp(OffsetRange range) throws IOException;
+
+    /**
+     * Returns the start of the first chunk at or after {@code position}, or the size of the readable batches. A chunk is a compressed
+     * block that an upload can copy. Positions count the uncompressed bytes of the preceding batches.
+     */
+    long findChunkPosition(long position) throws IOException;
+
+    /** Returns the chunk at a result of {@link #findChunkPosition}, with a verified checksum. The caller releases its stored bytes. */
+    BatchBlock readChunk(long position) throws IOException;
+
+    /** Writes what is left of the batches, uncompressed, to {@code target}. Damaged blocks leave zeros, and cause no exception. */
+    void copyUnverifiedBatches(DiskFile target) throws IOException;
 }

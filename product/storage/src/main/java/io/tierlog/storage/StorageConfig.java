@@ -47,7 +47,7 @@ public record StorageConfig(
                         /* maxOpenFiles= */ Math.max(1, budget.descriptors().segmentFiles() / shardCount),
                         /* flushDelay= */ Duration.ofSeconds(5)),
                 new SpareFileConfig(
-                        /* minFileBytes= */ 4 * MIB,
+                        /* minFileBytes= */ MIB,
                         /* maxBytes= */ Long.MAX_VALUE,
                         /* expiration= */ Duration.ofSeconds(60)),
                 producerExpiration,

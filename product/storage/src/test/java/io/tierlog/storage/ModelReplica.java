@@ -11,6 +11,7 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.storage.producer.ProducerTable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -193,6 +194,8 @@ final class ModelReplica implements LocalLog.Listener {
         long[] timestamps = random.longs(random.nextInt(1, 6), 0, 100).toArray();
         byte[] value = new byte[random.nextInt(maxValueBytes)];
         random.nextBytes(value);
+        // Some blocks shrink, and others are stored uncompressed.
+        Arrays.fill(value, 0, random.nextBoolean() ? 0 : value.length / 2, (byte) 0);
         ByteBuf bytes = TestBatches.createBatch(Compression.NONE, producerId, epoch, sequence, value, timestamps);
         RecordBatches.assignPosition(
                 bytes, 0, model.endOffset(), model.getPosition().epoch());

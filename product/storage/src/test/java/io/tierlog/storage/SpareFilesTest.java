@@ -16,7 +16,7 @@ class SpareFilesTest {
     @BeforeEach
     void deleteFirstSegment() throws IOException {
         fixture = new SimulatedStorage();
-        fixture.appendSynced(4, 5000);
+        appendIncompressible(4, 5000);
         fixture.log.closeSegment();
         fixture.log.deleteSegmentsBelow(4);
         fixture.simulation.runFor(Duration.ofSeconds(1));
@@ -26,12 +26,12 @@ class SpareFilesTest {
     @Test
     void reusesTheFileAndCutsItWhenTheSegmentCloses() throws IOException {
         long overheadBytes = fixture.storage.getOverheadBytes();
-        fixture.appendSynced(1, 3000);
+        appendIncompressible(1, 3000);
 
         Path path = fixture.log.getSegments().getFirst().getPath();
         assertThat(fixture.findFiles("logs", "")).containsExactly(path);
         assertThat(fixture.disk.getFileSize(path)).isGreaterThan(20_000);
-        assertThat(fixture.storage.getOverheadBytes()).isEqualTo(overheadBytes - fixture.log.getSizeBytes());
+        assertThat(fixture.storage.getOverheadBytes()).isEqualTo(overheadBytes - fixture.log.getStoredBytes());
 
         fixture.log.closeSegment();
         fixture.simulation.runFor(Duration.ofSeconds(1));
@@ -59,14 +59,14 @@ class SpareFilesTest {
     @Test
     void createsANewFileIfTheOperatorDeletedTheSpareOne() throws IOException {
         fixture.deleteDurably(fixture.findFiles("logs", ".spare").getFirst());
-        fixture.appendSynced(1, 3000);
+        appendIncompressible(1, 3000);
 
         assertThat(fixture.readAllBatches()).isEqualTo(1);
     }
 
     @Test
     void deletesAFileThatCannotBeMoved() throws IOException {
-        fixture.appendSynced(4, 5000);
+        appendIncompressible(4, 5000);
         Path spareDirectory = SimulatedStorage.DIRECTORY.resolve("logs/spare");
         fixture.deleteDurably(spareDirectory);
         fixture.disk.getFileAccess().replaceFile(spareDirectory, new byte[1]);
@@ -79,7 +79,7 @@ class SpareFilesTest {
 
     @Test
     void keepsNoFurtherFileOnAnAlmostFullDisk() {
-        fixture.appendSynced(4, 5000);
+        appendIncompressible(4, 5000);
         fixture.log.closeSegment();
         fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 70_000);
         fixture.log.deleteSegmentsBelow(8);
@@ -90,16 +90,22 @@ class SpareFilesTest {
 
     @Test
     void appendsWhileTheFilesOfADeletedLogAreBeingDeleted() {
-        fixture.appendSynced(4, 5000);
+        appendIncompressible(4, 5000);
         fixture.node.stallWorkers(name -> name.startsWith("file-deletion"));
         fixture.log.delete();
         fixture.log = fixture.store.openLog(SimulatedStorage.PARTITION);
         fixture.log.appendEpochMarker(2);
-        fixture.appendSynced(200, 1000);
+        appendIncompressible(200, 1000);
 
         assertThat(fixture.findFiles("logs", ".spare")).hasSize(1);
         fixture.node.resumeWorkers();
         fixture.simulation.runFor(Duration.ofSeconds(1));
         assertThat(fixture.findFiles("logs", ".spare")).isEmpty();
+    }
+
+    private void appendIncompressible(int batchCount, int valueBytes) {
+        for (int index = 0; index < batchCount; index++) {
+            fixture.appendSynced(TestBatches.createIncompressibleBatch(fixture.simulation.getRandom(), valueBytes));
+        }
     }
 }

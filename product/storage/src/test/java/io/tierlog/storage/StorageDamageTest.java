@@ -234,7 +234,7 @@ class StorageDamageTest {
         fixture.log.appendEpochMarker(2);
         fixture.simulation.await(fixture.store.writeCheckpoint());
         LocalSegment segment = fixture.log.getSegments().getFirst();
-        fixture.disk.corruptFile(segment.getPath(), segment.getSizeBytes() + 30);
+        fixture.disk.corruptFile(segment.getPath(), segment.getStoredBytes() + 30);
         fixture.simulation.await(fixture.log.truncate(new LogPosition(1, 7)));
         assertThat(fixture.log.getSyncedPosition()).isEqualTo(new LogPosition(1, 7));
         assertThat(RecordBatches.verifyBatches(fixture.openReader(segment).readBatches(5, 7, 10_000), 5, 1))

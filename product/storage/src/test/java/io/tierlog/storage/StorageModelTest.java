@@ -50,6 +50,7 @@ class StorageModelTest {
         private final Map<String, Double> totals;
         private final List<ModelReplica> replicas = new ArrayList<>();
         private final Set<Path> damagedPaths = new HashSet<>();
+        private final Set<Path> pathsDamagedSinceStart = new HashSet<>();
         private final int maxPauseMicros;
         private StorageConfig config;
         private LocalStorage storage;
@@ -131,6 +132,7 @@ class StorageModelTest {
                 if (config == null || random.nextInt(4) == 0) {
                     config = drawConfig();
                 }
+                pathsDamagedSinceStart.clear();
                 NodeEnvironment environment = node.start();
                 metrics = environment.metrics();
                 if (random.nextInt(3) == 0) {
@@ -240,6 +242,7 @@ class StorageModelTest {
             if (node.isRunning()) {
                 Path path = replica.log.getSegments().getFirst().getPath();
                 damagedPaths.add(path);
+                pathsDamagedSinceStart.add(path);
                 long position = random.nextLong(node.getDisk().getFileSize(path));
                 switch (random.nextInt(3)) {
                     case 0 -> node.getDisk().corruptFile(path, position);
@@ -261,7 +264,10 @@ class StorageModelTest {
             try {
                 ModelChecks.checkSegmentFile(reader, expected, random);
                 reader.findMaxTimestamp(new OffsetRange(0, Long.MAX_VALUE));
-                damagedPaths.remove(segment.getPath());
+                // A cached footer hides the damage of the stored one until the next start.
+                if (!pathsDamagedSinceStart.contains(segment.getPath())) {
+                    damagedPaths.remove(segment.getPath());
+                }
             } catch (IOException e) {
                 if (!damagedPaths.contains(segment.getPath())) {
                     throw e;

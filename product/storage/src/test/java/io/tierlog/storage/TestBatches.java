@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -34,6 +35,13 @@ public final class TestBatches {
     public static ByteBuf createBatch(int valueBytes) {
         byte[] value = new byte[valueBytes];
         Arrays.fill(value, (byte) 7);
+        return createBatch(Compression.NONE, -1, -1, -1, value, 1000);
+    }
+
+    /** Like {@link #createBatch(int)}, with a value that does not shrink. */
+    public static ByteBuf createIncompressibleBatch(RandomGenerator random, int valueBytes) {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
         return createBatch(Compression.NONE, -1, -1, -1, value, 1000);
     }
 

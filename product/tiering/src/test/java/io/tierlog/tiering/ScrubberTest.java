@@ -91,7 +91,7 @@ class ScrubberTest {
 
     @ParameterizedTest
     @CsvSource({"2", "30"})
-    void writesNothingIfTheEncodingWouldDiffer(int batchCount) {
+    void reproducesTheCommittedBytesWithAnotherChunkSize(int batchCount) {
         uploadSegments(FAST_CONFIG, 1, batchCount);
         TieringConfig old = fixture.leader.config;
         fixture.leader.config = new TieringConfig(
@@ -103,13 +103,13 @@ class ScrubberTest {
                 old.scrub(),
                 TieringFixture.TINY_CONFIG.compactor());
         fixture.changeEpoch(true);
+        byte[] committedBytes = bucket.findObject(getKey(0)).clone();
         damageObject(getKey(0), Damage.CHUNK);
-        byte[] damagedBytes = bucket.findObject(getKey(0)).clone();
 
         fixture.simulation.runFor(SEVERAL_PASSES);
 
-        assertThat(bucket.findObject(getKey(0))).isEqualTo(damagedBytes);
-        assertThat(fixture.leader.tiering.getStatus().damagedObjects()).containsExactly(getKey(0));
+        assertThat(bucket.findObject(getKey(0))).isEqualTo(committedBytes);
+        assertThat(fixture.leader.tiering.getStatus().damagedObjects()).isEmpty();
     }
 
     @ParameterizedTest

@@ -6,8 +6,8 @@ import io.tierlog.common.io.DiskFile;
 import io.tierlog.common.io.Worker;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.SegmentReader;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RetainedCopies {
     private static final Logger LOG = LoggerFactory.getLogger(RetainedCopies.class);
-    private static final int BUFFER_BYTES = 256 << 10;
 
     private final Disk disk;
     private final Worker worker;
@@ -59,48 +58,45 @@ public final class RetainedCopies {
                     .resolve("%020d-%d.log".formatted(segment.getStartOffset(), segment.getEpoch()));
             // Opening a segment writes its cached batches to the file.
             copies.add(log.openSegment(segment, segment.getEndOffset())
-                    .thenCompose(_ -> worker.submit(() -> copyFile(source, sizeBytes, target))));
+                    .thenCompose(reader -> worker.submit(() -> copyFile(reader, source, sizeBytes, target))));
         }
         return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new));
     }
 
     /** Copies the bytes unverified, since a damaged segment still has intact batches. */
-    private Path copyFile(Path source, long sizeBytes, Path target) throws IOException {
+    private Path copyFile(SegmentReader reader, Path source, long sizeBytes, Path target) throws IOException {
         Path targetDirectory = Objects.requireNonNull(target.getParent());
         if (!disk.exists(source)) {
             return target;
         }
-        long copyBytes = Math.min(sizeBytes, disk.getFileSize(source));
-        if (!disk.exists(target) || disk.getFileSize(target) < copyBytes) {
+        if (!disk.exists(target) || disk.getFileSize(target) < sizeBytes) {
             disk.createDirectoriesDurably(directory);
             disk.createDirectoriesDurably(targetDirectory);
             Path temporaryPath = target.resolveSibling(target.getFileName() + ".tmp");
             try {
-                writeCopy(source, copyBytes, temporaryPath);
-                disk.rename(temporaryPath, target);
+                long copyBytes = writeCopy(reader, temporaryPath);
+                if (!disk.exists(target) || disk.getFileSize(target) < copyBytes) {
+                    disk.rename(temporaryPath, target);
+                    LOG.warn(
+                            "Retained {} bytes of {} as {}: they may be the last copy of their records",
+                            copyBytes,
+                            source,
+                            target);
+                }
             } finally {
                 disk.delete(temporaryPath);
             }
-            LOG.warn(
-                    "Retained {} bytes of {} as {}: they may be the last copy of their records",
-                    copyBytes,
-                    source,
-                    target);
         }
         disk.syncDirectory(targetDirectory);
         return target;
     }
 
-    private void writeCopy(Path source, long sizeBytes, Path target) throws IOException {
-        try (DiskFile input = disk.openFile(source, Disk.Mode.READ);
-                DiskFile output = disk.openFile(target, Disk.Mode.WRITE)) {
+    private long writeCopy(SegmentReader reader, Path target) throws IOException {
+        try (DiskFile output = disk.openFile(target, Disk.Mode.WRITE)) {
             output.truncate(0);
-            ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-            for (long position = 0; position < sizeBytes; position += BUFFER_BYTES) {
-                input.read(buffer.clear().limit((int) Math.min(BUFFER_BYTES, sizeBytes - position)), position);
-                output.write(buffer.flip(), position);
-            }
+            reader.copyUnverifiedBatches(output);
             output.sync();
+            return output.getSize();
         }
     }
 }

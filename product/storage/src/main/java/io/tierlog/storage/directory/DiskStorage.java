@@ -148,7 +148,7 @@ public final class DiskStorage implements LocalStorage {
         return getOverheadBytes() + getOverheadGrowthBytes() + spareFiles.getRemainingBytes();
     }
 
-    /** Intact WALs with the configured layout continue. Any others are replayed, and then replaced by new ones. */
+    /** Intact WALs with the configured layout and the current format continue. Any others are replayed, and then replaced by new ones. */
     private static DiskStorage recoverDirectory(
             DataDirectory directory,
             StorageConfig config,
@@ -157,7 +157,9 @@ public final class DiskStorage implements LocalStorage {
             throws IOException {
         DirectoryMetadata metadata = directory.loadMetadata();
         List<ShardRecovery.Result> results = recoverShards.apply(metadata);
-        if (hasDamage(results) || !metadata.applyLayout(config).equals(config)) {
+        if (hasDamage(results)
+                || results.stream().anyMatch(result -> result.store().createsPlainFiles())
+                || !metadata.applyLayout(config).equals(config)) {
             List<Checkpoint> checkpoints = new ArrayList<>();
             for (ShardRecovery.Result result : results) {
                 checkpoints.add(result.store().syncAndClose());

@@ -7,23 +7,30 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.io.Disk;
 import io.tierlog.storage.producer.ProducerSnapshot;
+import io.tierlog.storage.segment.BlockIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The state of all logs of one shard at a WAL position. It is written only when the segment files hold every batch below
  * that position durably.
  *
  * @param logs by the id that WAL records use
+ * @param hasPlainFiles whether release 0.1.0 wrote it, so that the segments that its WAL creates have plain files
  */
-public record Checkpoint(long walPosition, long nextFileId, SortedMap<Integer, LogState> logs) {
+public record Checkpoint(long walPosition, long nextFileId, SortedMap<Integer, LogState> logs, boolean hasPlainFiles) {
     private static final BlobFormat FORMAT = new BlobFormat("checkpoint", 0x544C4350, 2);
 
     private static final String FILE_NAME = "checkpoint";
+
+    public Checkpoint(long walPosition, long nextFileId, SortedMap<Integer, LogState> logs) {
+        this(walPosition, nextFileId, logs, false);
+    }
 
     public static Checkpoint readFile(Disk disk, Path walDirectory, Path logsDirectory) throws IOException {
         Path path = walDirectory.resolve(FILE_NAME);
@@ -34,11 +41,14 @@ public record Checkpoint(long walPosition, long nextFileId, SortedMap<Integer, L
                 input -> readFrom(input, blob.version(), logsDirectory));
     }
 
-    /** The versions differ only in that of the producer state, which has the same number. */
+    /** The producer state has the same {@code version}. The block indexes of the open segments follow the logs. */
     static Checkpoint readFrom(ByteBuf input, int version, Path logsDirectory) throws CorruptDataException {
-        Checkpoint checkpoint = new Checkpoint(input.readLong(), input.readLong(), new TreeMap<>());
+        Checkpoint checkpoint = new Checkpoint(input.readLong(), input.readLong(), new TreeMap<>(), version == 1);
         for (int count = Decoder.readCount(input, "logCount", Long.BYTES); count > 0; count--) {
             checkpoint.logs.put(input.readInt(), LogState.readFrom(input, version, logsDirectory));
+        }
+        for (BlockIndex blocks : checkpoint.listBlockIndexes()) {
+            blocks.readFrom(input);
         }
         return checkpoint;
     }
@@ -52,6 +62,12 @@ public record Checkpoint(long walPosition, long nextFileId, SortedMap<Integer, L
             ProducerSnapshot snapshot = state.writeTo(output.writeInt(logId));
             producers.add(new CheckpointCopy.ProducerPart(output.writerIndex(), snapshot));
         });
-        return new CheckpointCopy(FORMAT, FILE_NAME, output, producers);
+        return new CheckpointCopy(FORMAT, FILE_NAME, output, producers, listBlockIndexes());
+    }
+
+    private List<BlockIndex> listBlockIndexes() {
+        return logs.values().stream()
+                .flatMap(state -> Stream.ofNullable(state.getOpenBlocks()))
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.io.Disk;
 import io.tierlog.storage.producer.ProducerSnapshot;
+import io.tierlog.storage.segment.BlockIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -23,9 +24,17 @@ public final class CheckpointCopy {
     private final String fileName;
     private final ByteBuf otherFields;
     private final ArrayDeque<ProducerPart> unencodedProducers;
+    private final ArrayDeque<BlockIndex> unencodedIndexes;
+    private final ByteBuf encodedIndexes = Unpooled.buffer();
     private final List<byte[]> payloadParts = new ArrayList<>();
 
-    CheckpointCopy(BlobFormat format, String fileName, ByteBuf otherFields, List<ProducerPart> producers) {
+    CheckpointCopy(
+            BlobFormat format,
+            String fileName,
+            ByteBuf otherFields,
+            List<ProducerPart> producers,
+            List<BlockIndex> blockIndexes) {
+        this.unencodedIndexes = new ArrayDeque<>(blockIndexes);
         this.format = format;
         this.fileName = fileName;
         this.otherFields = otherFields;
@@ -34,10 +43,27 @@ public final class CheckpointCopy {
 
     /** Durably replaces the checkpoint file. */
     public void writeFile(Disk disk, Path walDirectory) throws IOException {
-        disk.replaceFile(walDirectory.resolve(fileName), format.encodeParts(encodePayload()));
+        disk.replaceFile(walDirectory.resolve(fileName), format.encodeParts(encodeWithIndexes()));
     }
 
-    /** Returns the parts of the payload. The first call encodes them, and releases the entries that it shares with the tables. */
+    /**
+     * Copies the live block indexes, unless that has happened. The files hold all batches of the checkpoint by now, and are synced afterwards.
+     * It may overlap {@link #encodePayload}.
+     */
+    void copyBlockIndexes() {
+        while (!unencodedIndexes.isEmpty()) {
+            unencodedIndexes.remove().writeTo(encodedIndexes);
+        }
+    }
+
+    List<byte[]> encodeWithIndexes() {
+        copyBlockIndexes();
+        List<byte[]> parts = new ArrayList<>(encodePayload());
+        parts.add(ByteBufUtil.getBytes(encodedIndexes));
+        return parts;
+    }
+
+    /** Returns the parts of the payload before the block indexes. The first call encodes them, and releases the entries that it shares with the tables. */
     List<byte[]> encodePayload() {
         ByteBuf output = Unpooled.buffer();
         while (otherFields.isReadable() || !unencodedProducers.isEmpty()) {

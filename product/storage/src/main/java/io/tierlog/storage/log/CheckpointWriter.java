@@ -48,6 +48,7 @@ final class CheckpointWriter {
     void writeCheckpoint(long position, CheckpointCopy copy, Runnable onCompletion) {
         fileTasks.submitTask(
                 () -> {
+                    copy.copyBlockIndexes();
                     SegmentFileWriter.UnsyncedPaths paths = segmentWriter.takeUnsyncedPaths();
                     runner.runOrStop(
                             () -> {

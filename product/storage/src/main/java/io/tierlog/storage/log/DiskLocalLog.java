@@ -302,7 +302,22 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     @Override
     public SegmentRepair startRepair(LocalSegment segment) {
-        return segmentChanges.startRepair(state, (Segment) segment);
+        return segmentChanges.startRepair(
+                state,
+                (Segment) segment,
+                storedBytes -> setSavedBytes((Segment) segment, segment.getSizeBytes() - storedBytes));
+    }
+
+    @Override
+    public long getStoredBytes() {
+        return state.getStoredBytes();
+    }
+
+    @Override
+    public void setSavedBytes(Segment segment, long savedBytes) {
+        if (segment.equals(state.findSegment(segment.getStartOffset()))) {
+            state.setSavedBytes(segment, savedBytes);
+        }
     }
 
     boolean hasLogId() {
@@ -354,7 +369,10 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         int index = ring.getIndex(position);
         if (state.getOpenSegment() == null) {
             state.addSegment(
-                    owner.allocateFileId(), new SegmentSummary(state.getEndOffset(), state.getLastEpoch()), false);
+                    owner.allocateFileId(),
+                    new SegmentSummary(state.getEndOffset(), state.getLastEpoch()),
+                    false,
+                    owner.createsPlainFiles());
             owner.addSegmentCount(1);
         }
         int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
@@ -381,7 +399,12 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
             case LogChange.HighWatermark(long offset) -> state.advanceHighWatermark(offset);
             case LogChange.Truncate truncate -> {
                 cutTailIndex(truncate.position().endOffset());
+                Segment last = state.findSegment(truncate.position().endOffset() - 1);
+                boolean wasClosed = last != null && last.isClosed();
                 deleteFiles(state.truncateTo(truncate.position(), truncate.reopened()), false);
+                if (wasClosed && truncate.reopened() != null) {
+                    flusher.recoverIndex(state.getLastSegment(), true);
+                }
                 lowerSyncedPosition(getEndPosition());
             }
             case LogChange.Reset(LogPosition position, ProducerState producerState) -> {

@@ -6,6 +6,8 @@ import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.segment.SegmentReplacement;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,11 @@ final class FileRepair implements SegmentRepair {
     private final FileTaskQueue fileTasks;
     private final SegmentFileWriter writer;
     private final Segment segment;
+    private final Executor afterCheckpoint;
+
+    /** Receives the stored size of the new file. */
+    private final LongConsumer onReplaced;
+
     private final int generation;
     private final SegmentReplacement replacement;
     private boolean isCancelled;
@@ -27,8 +34,12 @@ final class FileRepair implements SegmentRepair {
             FileTaskQueue fileTasks,
             SegmentFileWriter writer,
             Segment segment,
+            Executor afterCheckpoint,
+            LongConsumer onReplaced,
             SegmentReplacement replacement,
             boolean isRepairable) {
+        this.afterCheckpoint = afterCheckpoint;
+        this.onReplaced = onReplaced;
         this.runner = runner;
         this.fileTasks = fileTasks;
         this.writer = writer;
@@ -64,7 +75,8 @@ final class FileRepair implements SegmentRepair {
         if (isObsolete()) {
             failRepair(result, createObsoleteException());
         } else {
-            runOnWorker(replacement::finishFile, result, () -> replaceFile(result));
+            // A checkpoint in which the segment is open has the block index of the old file.
+            runOnWorker(replacement::finishFile, result, () -> afterCheckpoint.execute(() -> replaceFile(result)));
         }
         return result;
     }
@@ -85,6 +97,7 @@ final class FileRepair implements SegmentRepair {
         isRenaming = true;
         fileTasks.submitTask(() -> writer.replaceFile(segment.getFile(), replacement.getPath()), () -> {
             segment.markRepaired();
+            onReplaced.accept(replacement.getStoredBytes());
             LOG.info("Repaired segment file {}", segment.getPath());
             result.complete(null);
         });

@@ -11,6 +11,9 @@ interface LogOwner {
     /** Replay allocates the same ids as the original run, because it creates the same segments in the same order. */
     long allocateFileId();
 
+    /** Returns whether the WAL of release 0.1.0 is being replayed. */
+    boolean createsPlainFiles();
+
     /** Encodes at most {@code maxBatchCount} batches of {@code snapshot}; a large one on a worker. Completes on the event loop. */
     CompletableFuture<byte[]> encodeSnapshot(ProducerSnapshot snapshot, int maxBatchCount);
 

@@ -15,6 +15,7 @@ import io.tierlog.storage.producer.ProducerState;
 import io.tierlog.storage.producer.ProducerTable;
 import io.tierlog.storage.producer.ShardProducers;
 import io.tierlog.storage.producer.TransactionIndex;
+import io.tierlog.storage.segment.BlockIndex;
 import io.tierlog.storage.segment.SegmentFile;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.nio.file.Path;
@@ -37,6 +38,7 @@ public final class LogState implements ShardProducers.TableOwner {
     private long endOffset;
     private long highWatermark;
     private long sizeBytes;
+    private long savedBytes;
 
     /** The size of the segment that this process closed last, which estimates that of the next. It is not stored. */
     private long lastClosedBytes;
@@ -58,7 +60,12 @@ public final class LogState implements ShardProducers.TableOwner {
         for (int count = Decoder.readCount(input, "segmentCount", Long.BYTES); count > 0; count--) {
             long fileId = input.readLong();
             boolean isClosed = input.readBoolean();
-            state.addSegment(fileId, SegmentSummary.readFrom(input), isClosed);
+            SegmentSummary summary = SegmentSummary.readFrom(input);
+            Segment segment = state.addSegment(fileId, summary, isClosed, version == 1 || input.readBoolean());
+            if (version > 1) {
+                state.setSavedBytes(segment, input.readLong());
+                segment.setHasRemovedBatches(input.readBoolean());
+            }
         }
         if (version > 1) {
             state.transactions.readFrom(input);
@@ -87,6 +94,9 @@ public final class LogState implements ShardProducers.TableOwner {
         for (Segment segment : segments) {
             segment.getSummary()
                     .writeTo(output.writeLong(segment.getFile().getFileId()).writeBoolean(segment.isClosed()));
+            output.writeBoolean(segment.getFile().isPlain())
+                    .writeLong(segment.getSavedBytes())
+                    .writeBoolean(segment.hasRemovedBatches());
         }
         transactions.writeTo(output);
         return producers.takeSnapshot(endOffset, highWatermark);
@@ -134,6 +144,22 @@ public final class LogState implements ShardProducers.TableOwner {
         return sizeBytes;
     }
 
+    long getStoredBytes() {
+        return sizeBytes - savedBytes;
+    }
+
+    /** Records how much smaller than its batches the file of {@code segment} is. */
+    void setSavedBytes(Segment segment, long segmentSavedBytes) {
+        savedBytes += segmentSavedBytes - segment.getSavedBytes();
+        segment.setSavedBytes(segmentSavedBytes);
+    }
+
+    /** Returns the block index of the open segment, or null. */
+    @Nullable
+    BlockIndex getOpenBlocks() {
+        return segments.isEmpty() ? null : segments.getLast().getBlocks();
+    }
+
     long getStartOffset() {
         return segments.isEmpty() ? endOffset : segments.getFirst().getStartOffset();
     }
@@ -164,8 +190,8 @@ public final class LogState implements ShardProducers.TableOwner {
         return low < 0 ? null : segments.get(low);
     }
 
-    Segment addSegment(long fileId, SegmentSummary summary, boolean isClosed) {
-        SegmentFile file = new SegmentFile(directory, summary.getStartOffset(), fileId, lastClosedBytes);
+    Segment addSegment(long fileId, SegmentSummary summary, boolean isClosed, boolean isPlain) {
+        SegmentFile file = new SegmentFile(directory, summary.getStartOffset(), fileId, lastClosedBytes, isPlain);
         Segment segment = new Segment(file, summary, isClosed);
         segments.add(segment);
         sizeBytes += summary.getSizeBytes();
@@ -185,7 +211,7 @@ public final class LogState implements ShardProducers.TableOwner {
 
     void closeLastSegment() {
         segments.getLast().markClosed();
-        lastClosedBytes = segments.getLast().getSizeBytes();
+        lastClosedBytes = segments.getLast().getStoredBytes();
     }
 
     void advanceHighWatermark(long offset) {
@@ -219,7 +245,9 @@ public final class LogState implements ShardProducers.TableOwner {
         if (reopened != null) {
             Segment last = segments.getLast();
             sizeBytes += reopened.getSizeBytes() - last.getSizeBytes();
+            savedBytes -= last.getSavedBytes();
             last.truncateTo(reopened);
+            savedBytes += last.getSavedBytes();
         }
         setEpochs(getEpochsUpTo(position));
         endOffset = position.endOffset();
@@ -272,6 +300,7 @@ public final class LogState implements ShardProducers.TableOwner {
         range.clear();
         for (Segment segment : removed) {
             sizeBytes -= segment.getSizeBytes();
+            savedBytes -= segment.getSavedBytes();
             segment.getFile().invalidateReaders();
         }
         return removed;

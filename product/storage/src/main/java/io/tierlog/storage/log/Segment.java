@@ -1,9 +1,11 @@
 package io.tierlog.storage.log;
 
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.segment.BlockIndex;
 import io.tierlog.storage.segment.SegmentFile;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The in-memory state of one segment. Only an open segment has its index on the heap. */
 final class Segment implements LocalSegment {
@@ -13,10 +15,18 @@ final class Segment implements LocalSegment {
     /** The batches whose write to the file has been submitted; the totals of all batches once the segment is closed. */
     private SegmentSummary submitted;
 
+    /** Null if the segment is closed, or its file is plain. */
+    private @Nullable BlockIndex blocks;
+
+    /** The size of the batches minus {@link #getStoredBytes}. */
+    private long savedBytes;
+
+    private boolean isIndexRecovered;
     private int pendingWriteCount;
     private boolean isClosed;
     private boolean isDamaged;
     private boolean isTruncated;
+    private boolean hasRemovedBatches;
 
     /** Creates a segment whose file holds all batches of {@code summary}. */
     Segment(SegmentFile file, SegmentSummary summary, boolean isClosed) {
@@ -24,6 +34,7 @@ final class Segment implements LocalSegment {
         this.summary = summary;
         this.submitted = isClosed ? summary : summary.createView();
         this.isClosed = isClosed;
+        this.blocks = isClosed || file.isPlain() ? null : new BlockIndex();
     }
 
     @Override
@@ -76,6 +87,32 @@ final class Segment implements LocalSegment {
         return summary.toString();
     }
 
+    @Override
+    public long getStoredBytes() {
+        return summary.getSizeBytes() - savedBytes;
+    }
+
+    long getSavedBytes() {
+        return savedBytes;
+    }
+
+    void setSavedBytes(long savedBytes) {
+        this.savedBytes = savedBytes;
+    }
+
+    @Nullable
+    BlockIndex getBlocks() {
+        return blocks;
+    }
+
+    /** Returns true once for each block index: when its completion from the file has not been requested before. */
+    boolean requestIndexRecovery() {
+        boolean isFirstRequest = !isIndexRecovered;
+        isIndexRecovered = true;
+        hasRemovedBatches = true;
+        return isFirstRequest;
+    }
+
     SegmentFile getFile() {
         return file;
     }
@@ -97,6 +134,15 @@ final class Segment implements LocalSegment {
         return isTruncated;
     }
 
+    /** Returns whether the file may hold batches that a truncation or a crash has removed from the log. Unlike {@link #isTruncated}, checkpoints store it. */
+    boolean hasRemovedBatches() {
+        return hasRemovedBatches;
+    }
+
+    void setHasRemovedBatches(boolean hasRemovedBatches) {
+        this.hasRemovedBatches = hasRemovedBatches;
+    }
+
     boolean hasPendingWrites() {
         return pendingWriteCount > 0;
     }
@@ -116,6 +162,7 @@ final class Segment implements LocalSegment {
     /** Drops the index from the heap. The write of the last batches and the footer has been submitted. */
     void markClosed() {
         isClosed = true;
+        blocks = null;
         summary = summary.copyTotals();
         submitted = summary;
     }
@@ -123,10 +170,19 @@ final class Segment implements LocalSegment {
     /** Makes this the open segment, with only the batches of {@code retained}. */
     void truncateTo(SegmentSummary retained) {
         file.invalidateReaders();
+        if (!file.isPlain()) {
+            // The removed batches stay in the file.
+            savedBytes -= summary.getSizeBytes() - retained.getSizeBytes();
+            if (isClosed) {
+                blocks = new BlockIndex();
+                isIndexRecovered = false;
+            }
+        }
         summary = retained;
         markAllSubmitted();
         isClosed = false;
         isTruncated = true;
+        hasRemovedBatches = true;
     }
 
     void markDamaged() {

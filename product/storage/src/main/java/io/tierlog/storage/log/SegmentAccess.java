@@ -66,7 +66,9 @@ final class SegmentAccess {
                 segmentIo,
                 segment.getFile(),
                 segment.getSubmittedSummary(),
+                segment.getBlocks(),
                 segment.isClosed(),
+                segment.hasRemovedBatches(),
                 error -> loop.execute(() -> reportFailure(log, segment, generation, error)));
         if (!segment.hasPendingWrites()) {
             return CompletableFuture.completedFuture(reader);

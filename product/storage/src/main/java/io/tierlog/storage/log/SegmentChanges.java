@@ -6,6 +6,8 @@ import io.tierlog.storage.segment.SegmentIo;
 import io.tierlog.storage.segment.SegmentReplacement;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +19,17 @@ final class SegmentChanges {
     private final DiskTaskRunner repairRunner;
     private final RandomGenerator random;
 
+    /** Runs a task on the event loop when a checkpoint of the current state is durable. */
+    private final Executor afterCheckpoint;
+
     SegmentChanges(
             SegmentIo segmentIo,
             SegmentFileWriter writer,
             FileTaskQueue fileTasks,
             DiskTaskRunner repairRunner,
-            RandomGenerator random) {
+            RandomGenerator random,
+            Executor afterCheckpoint) {
+        this.afterCheckpoint = afterCheckpoint;
         this.segmentIo = segmentIo;
         this.writer = writer;
         this.fileTasks = fileTasks;
@@ -64,7 +71,7 @@ final class SegmentChanges {
                 () -> segmentIo.spareFiles().deleteAllFiles(onCompletion));
     }
 
-    SegmentRepair startRepair(LogState state, Segment segment) {
+    SegmentRepair startRepair(LogState state, Segment segment, LongConsumer onReplaced) {
         Path path = state.getDirectory()
                 .resolve(segment.getFile().getName() + "." + Long.toHexString(random.nextLong()) + ".tmp");
         return new FileRepair(
@@ -72,7 +79,10 @@ final class SegmentChanges {
                 fileTasks,
                 writer,
                 segment,
-                new SegmentReplacement(segmentIo, path, segment.getSummary().copyTotals()),
+                afterCheckpoint,
+                onReplaced,
+                new SegmentReplacement(
+                        segmentIo, segment.getFile(), path, segment.getSummary().copyTotals()),
                 segment.isClosed() && segment.equals(state.findSegment(segment.getStartOffset())));
     }
 }

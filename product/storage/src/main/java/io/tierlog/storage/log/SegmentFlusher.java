@@ -2,8 +2,10 @@ package io.tierlog.storage.log;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.storage.StorageConfig;
+import io.tierlog.storage.segment.BlockIndex;
 import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.segment.SegmentSummary;
+import io.tierlog.storage.segment.SegmentWrite;
 import io.tierlog.storage.wal.TailRing;
 import io.tierlog.storage.wal.WalWriter;
 import java.util.ArrayDeque;
@@ -26,6 +28,9 @@ final class SegmentFlusher {
         TailIndex getTailIndex();
 
         Segment getLastSegment();
+
+        /** Records how much smaller than its batches the file of {@code segment} is, unless the segment has been removed. */
+        void setSavedBytes(Segment segment, long savedBytes);
     }
 
     private final StorageConfig config;
@@ -89,16 +94,33 @@ final class SegmentFlusher {
 
     /** During recovery: records that the file of the open segment of {@code log} holds all its batches. */
     void markFlushed(CachedLog log) {
+        recoverIndex(log.getLastSegment(), false);
         takeUnflushedBytes(log, log.getLastSegment());
         log.getTailIndex().removeAllEntries();
     }
 
     /** At the end of recovery: submits {@link SegmentFileWriter#recoverReusedFile} for the open {@code segment}. */
     void recoverReusedFile(Segment segment) {
-        long endPosition = segment.getSubmittedSummary().getSizeBytes();
+        long batchBytes = segment.getSubmittedSummary().getSizeBytes();
+        BlockIndex blocks = segment.getBlocks();
         segment.beginWrite();
         tasks.submitWrite(
-                segment.getFile(), () -> writer.recoverReusedFile(segment.getFile(), endPosition), segment::endWrite);
+                segment.getFile(),
+                // The index is complete only after the writes of the replay.
+                () -> writer.recoverReusedFile(segment.getFile(), blocks == null ? batchBytes : blocks.getFileBytes()),
+                segment::endWrite);
+    }
+
+    /** Submits {@link SegmentFileWriter#recoverIndex} for the open {@code segment}, at most once per index. */
+    void recoverIndex(Segment segment, boolean wasClosed) {
+        BlockIndex blocks = segment.getBlocks();
+        if (blocks != null && segment.requestIndexRecovery()) {
+            segment.beginWrite();
+            tasks.submitWrite(
+                    segment.getFile(),
+                    () -> writer.recoverIndex(segment.getFile(), blocks, wasClosed),
+                    segment::endWrite);
+        }
     }
 
     /** Called before a batch is added to the tail index of {@code log}. */
@@ -179,15 +201,25 @@ final class SegmentFlusher {
 
     private void submitWrite(CachedLog log, Segment segment, boolean isLast) {
         long[] positions = log.getTailIndex().takeUnflushedPositions();
-        SegmentFileWriter.Write write = createWrite(log, segment, positions);
+        SegmentWrite write = createWrite(log, segment, positions);
         SegmentSummary summary = segment.getSubmittedSummary();
         boolean isReplayed = !isStarted;
+        BlockIndex incompleteIndex = isReplayed && segment.requestIndexRecovery() ? write.blocks() : null;
         pendingPositions.add(positions.length == 0 ? Long.MAX_VALUE : positions[0]);
         tasks.submitWrite(
                 segment.getFile(),
-                isLast ? () -> writer.writeLastBatches(write, summary) : () -> writer.writeBatches(write, isReplayed),
                 () -> {
-                    segment.endWrite();
+                    if (incompleteIndex != null) {
+                        writer.recoverIndex(write.file(), incompleteIndex, false);
+                    }
+                    if (isLast) {
+                        writer.writeLastBatches(write, isReplayed, summary);
+                    } else {
+                        writer.writeBatches(write, isReplayed);
+                    }
+                },
+                () -> {
+                    completeWrite(log, segment, write);
                     pendingPositions.remove();
                     flushBelow(flushBelowPosition);
                     onSpaceFreed.run();
@@ -202,12 +234,12 @@ final class SegmentFlusher {
                 wal.bypassBatch(position);
             }
         }
-        SegmentFileWriter.Write write = createWrite(log, segment, positions);
+        SegmentWrite write = createWrite(log, segment, positions);
         tasks.pauseTasks();
         bypassWriteCount++;
         bypassPosition = Math.min(bypassPosition, positions[0]);
         bypassRunner.runOrStop(() -> writer.writeSyncedBatches(write), () -> {
-            segment.endWrite();
+            completeWrite(log, segment, write);
             if (--bypassWriteCount == 0) {
                 bypassPosition = Long.MAX_VALUE;
                 onDurable.run();
@@ -216,13 +248,28 @@ final class SegmentFlusher {
         });
     }
 
-    private SegmentFileWriter.Write createWrite(CachedLog log, Segment segment, long[] positions) {
-        long filePosition = segment.getSubmittedSummary().getSizeBytes();
+    private SegmentWrite createWrite(CachedLog log, Segment segment, long[] positions) {
+        SegmentSummary previous = segment.getSubmittedSummary();
         long sizeBytes = takeUnflushedBytes(log, segment);
         segment.beginWrite();
         writtenBytes.add(sizeBytes);
         writeCount.increment();
-        return new SegmentFileWriter.Write(segment.getFile(), filePosition, sizeBytes, ring.getBatches(positions));
+        return new SegmentWrite(
+                segment.getFile(),
+                segment.getBlocks(),
+                previous.getSizeBytes(),
+                previous.getChecksum(),
+                sizeBytes,
+                ring.getBatches(positions));
+    }
+
+    private static void completeWrite(CachedLog log, Segment segment, SegmentWrite write) {
+        segment.endWrite();
+        BlockIndex blocks = write.blocks();
+        if (blocks != null) {
+            long writtenBytes = Math.min(write.position() + write.sizeBytes(), segment.getSizeBytes());
+            log.setSavedBytes(segment, writtenBytes - blocks.getFileBytes());
+        }
     }
 
     /** Counts all batches of {@code segment} as submitted, and returns the size of those that were not. */

@@ -47,6 +47,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     private final ShardProducers producers;
     private final Worker snapshotWorker;
     private final Path logsDirectory;
+    private final boolean createsPlainFiles;
     private final WalFiles walFiles;
     private final WalCheckpointer checkpointer;
     private final WalEraser walEraser;
@@ -90,6 +91,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         this.disk = environment.disk();
         this.logsDirectory = paths.logsDirectory();
         this.walFiles = walFiles;
+        this.createsPlainFiles = checkpoint.hasPlainFiles();
         this.nextFileId = checkpoint.nextFileId();
         Metrics metrics = environment.metrics();
         refusalCount = metrics.createCounter("append_waits_total", "Times that the tail cache or the WAL was full");
@@ -126,8 +128,14 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
                 metrics,
                 this::handleFreedSpace);
         segmentAccess = new SegmentAccess(loop, segmentIo, flusher, fileTasks, threads.segmentWorker(), metrics);
-        segmentChanges =
-                new SegmentChanges(segmentIo, segmentWriter, fileTasks, checkpointRunner, environment.random());
+        segmentChanges = new SegmentChanges(
+                segmentIo,
+                segmentWriter,
+                fileTasks,
+                checkpointRunner,
+                environment.random(),
+                task -> loop.handleCompletion(
+                        writeCheckpoint(), _ -> task.run(), environment.fatalErrorHandler()));
         checkpointer = new WalCheckpointer(
                 config.wal(),
                 loop,
@@ -338,6 +346,11 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     @Override
     public long allocateFileId() {
         return nextFileId++;
+    }
+
+    @Override
+    public boolean createsPlainFiles() {
+        return createsPlainFiles;
     }
 
     @Override

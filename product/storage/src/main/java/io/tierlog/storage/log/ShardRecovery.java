@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds one shard's logs from its checkpoint and WAL. Replay writes each batch to the same position of the same file
+ * Rebuilds one shard's logs from its checkpoint and WAL. Replay writes each batch to the same batch position of the same file
  * as the original run, and repeats every later truncation and deletion, so it is correct over files in any later state.
  * It changes no byte after the batches that it writes, since batches that bypassed the WAL may lie there.
  */

@@ -4,21 +4,24 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Disk;
-import io.tierlog.common.io.DiskFile;
 import java.io.IOException;
 
 /** Reads verified runs of batches from a segment file in offset order. Blocking; used by one thread. */
 final class BatchScanner {
-    private final SegmentIo io;
-    private final DiskFile file;
+    /** The unverified batches of a segment, by batch position. */
+    interface Source {
+        /** Returns between {@code minBytes} and {@code maxBytes} from {@code position} on. The caller releases them. */
+        ByteBuf readBytes(long position, int minBytes, int maxBytes) throws IOException;
+    }
+
+    private final Source source;
     private final SegmentSummary totals;
     private long offset;
     private long position;
 
     /** Starts at the batch with {@code offset}, which lies at {@code position}. */
-    BatchScanner(SegmentIo io, DiskFile file, SegmentSummary totals, long offset, long position) {
-        this.io = io;
-        this.file = file;
+    BatchScanner(Source source, SegmentSummary totals, long offset, long position) {
+        this.source = source;
         this.totals = totals;
         this.offset = offset;
         this.position = position;
@@ -68,14 +71,14 @@ final class BatchScanner {
         long remainingBytes = totals.getSizeBytes() - position;
         checkBatchSize(RecordBatches.HEADER_BYTES, remainingBytes);
         int length = (int) Math.min(remainingBytes, Math.max(maxBytes, Disk.BLOCK_SIZE));
-        ByteBuf bytes = io.readRange(file, position, length);
+        ByteBuf bytes = source.readBytes(position, length == remainingBytes ? length : length / 2, length);
         int sizeBytes = RecordBatches.getSizeBytes(bytes, 0);
-        if (sizeBytes >= RecordBatches.HEADER_BYTES && sizeBytes <= length) {
+        if (sizeBytes >= RecordBatches.HEADER_BYTES && sizeBytes <= bytes.readableBytes()) {
             return bytes;
         }
         bytes.release();
         checkBatchSize(sizeBytes, remainingBytes);
-        ByteBuf batch = io.readRange(file, position, sizeBytes);
+        ByteBuf batch = source.readBytes(position, sizeBytes, sizeBytes);
         if (RecordBatches.getSizeBytes(batch, 0) != sizeBytes) {
             batch.release();
             throw new CorruptDataException("The batch at position=%d changed between two reads".formatted(position));

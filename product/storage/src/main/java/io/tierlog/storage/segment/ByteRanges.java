@@ -1,5 +1,7 @@
 package io.tierlog.storage.segment;
 
+import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -13,6 +15,18 @@ public interface ByteRanges {
     }
 
     void visitRanges(Visitor visitor) throws IOException;
+
+    /** Returns each of the readable, verified {@code batches} as one range. */
+    static ByteRanges wrapBatches(ByteBuf batches) {
+        return visitor -> {
+            for (int index = batches.readerIndex();
+                    index < batches.writerIndex();
+                    index += RecordBatches.getSizeBytes(batches, index)) {
+                wrapBuffer(batches.nioBuffer(index, RecordBatches.getSizeBytes(batches, index)))
+                        .visitRanges(visitor);
+            }
+        };
+    }
 
     /** Returns the remaining bytes of {@code source} as one range. */
     static ByteRanges wrapBuffer(ByteBuffer source) {

@@ -53,6 +53,10 @@ final class DirectAppender implements Closeable {
         SpareFiles.truncateInSteps(file, sizeBytes);
     }
 
+    DiskFile getFile() {
+        return file;
+    }
+
     void syncFile() throws IOException {
         file.sync();
     }

@@ -1,12 +1,14 @@
 package io.tierlog.storage.segment;
 
+import io.tierlog.common.format.BatchBlockEncoder;
+import io.tierlog.common.format.RecordBatches;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The identity of one segment's file, shared by the event loop, the writing thread and readers. The file holds the
- * batches as clients receive them and, once the segment is closed, a footer with its {@link SegmentSummary}.
+ * batches in blocks, each after a {@link BlockHeader}, and, once the segment is closed, a {@link FileFooter}.
  */
 public final class SegmentFile {
     /** The start of a batch in the file. */
@@ -16,6 +18,7 @@ public final class SegmentFile {
     private final long startOffset;
     private final long fileId;
     private final long expectedBytes;
+    private final boolean isPlain;
     private final AtomicInteger generation = new AtomicInteger();
 
     /** Where the last read ended, so that a sequential read needs no index. */
@@ -33,11 +36,14 @@ public final class SegmentFile {
     /** The size that a reused file had before it was overwritten. */
     long reusedBytes;
 
+    private @Nullable BatchBlockEncoder encoder;
+
     /**
      * @param fileId distinguishes the file from those of removed segments with the same {@code startOffset}
      * @param expectedBytes an estimate of the segment's final size, or 0
      */
-    public SegmentFile(Path directory, long startOffset, long fileId, long expectedBytes) {
+    public SegmentFile(Path directory, long startOffset, long fileId, long expectedBytes, boolean isPlain) {
+        this.isPlain = isPlain;
         this.expectedBytes = expectedBytes;
         this.directory = directory;
         this.startOffset = startOffset;
@@ -58,6 +64,30 @@ public final class SegmentFile {
 
     public long getFileId() {
         return fileId;
+    }
+
+    /** Returns whether the file was created by release 0.1.0, and so holds batches without blocks. */
+    public boolean isPlain() {
+        return isPlain;
+    }
+
+    /** Returns a value that distinguishes this file's headers and footer from those of other files. */
+    long computeSalt() {
+        long salt =
+                RecordBatches.mixBits(String.valueOf(directory.getFileName()).hashCode());
+        return RecordBatches.mixBits(RecordBatches.mixBits(salt ^ startOffset) ^ fileId);
+    }
+
+    BatchBlockEncoder getEncoder(SegmentIo io) {
+        if (encoder == null) {
+            encoder = new BatchBlockEncoder(io.codec());
+        }
+        return encoder;
+    }
+
+    /** Returns the same identity with its own state for a writing thread. */
+    SegmentFile copyIdentity() {
+        return new SegmentFile(directory, startOffset, fileId, expectedBytes, isPlain);
     }
 
     public String getName() {

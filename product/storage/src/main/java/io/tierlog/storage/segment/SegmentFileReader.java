@@ -1,8 +1,8 @@
 package io.tierlog.storage.segment;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.BatchBlock;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.DamageClassifier;
 import io.tierlog.common.format.RecordBatches;
@@ -12,13 +12,13 @@ import io.tierlog.storage.SegmentReader;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.storage.batch.TimestampSearch;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a prefix of a segment file. It opens the file for each call, and loads a closed segment's index on first use. */
 public final class SegmentFileReader implements SegmentReader {
-    private static final int MAX_FOOTER_BYTES = 64 * 1024 * 1024;
     private static final int MAX_SCAN_BYTES = 1024 * 1024;
 
     private interface FileRead<T> {
@@ -31,26 +31,31 @@ public final class SegmentFileReader implements SegmentReader {
     private final SegmentSummary totals;
     private final Consumer<IOException> failureListener;
     private final int scanBytes;
-    private volatile @Nullable SegmentSummary index;
+    private final boolean hasRemovedBatches;
+    private volatile @Nullable FileFooter indexes;
 
     /**
      * @param totals describes the readable batches
-     * @param hasFooter whether the index is in the file, not in {@code totals}
+     * @param hasFooter whether the indexes are in the file, not in {@code totals} and {@code blocks}
+     * @param hasRemovedBatches whether the file may hold blocks that a truncation or a crash has made obsolete
      * @param failureListener called on the reading thread; with a {@link CorruptDataException} only for damage
      */
     public SegmentFileReader(
             SegmentIo io,
             SegmentFile file,
             SegmentSummary totals,
+            @Nullable BlockIndex blocks,
             boolean hasFooter,
+            boolean hasRemovedBatches,
             Consumer<IOException> failureListener) {
         this.io = io;
         this.file = file;
         this.generation = file.getGeneration();
         this.totals = totals;
+        this.hasRemovedBatches = hasRemovedBatches;
         this.failureListener = failureListener;
         this.scanBytes = (int) Math.min(2L * io.indexIntervalBytes(), MAX_SCAN_BYTES);
-        this.index = hasFooter ? null : totals;
+        this.indexes = hasFooter ? null : new FileFooter(totals, blocks);
     }
 
     @Override
@@ -76,6 +81,38 @@ public final class SegmentFileReader implements SegmentReader {
     @Override
     public @Nullable TimestampMatch findMaxTimestamp(OffsetRange range) throws IOException {
         return searchFile(openFile -> Optional.ofNullable(searchMaxTimestamp(openFile, clampRange(range))));
+    }
+
+    @Override
+    public long findChunkPosition(long position) throws IOException {
+        long endPosition = totals.getSizeBytes();
+        return file.isPlain()
+                ? endPosition
+                : readFile(openFile -> openBlocks(openFile).blocks().findChunkPosition(position, endPosition));
+    }
+
+    @Override
+    public BatchBlock readChunk(long position) throws IOException {
+        return readFile(openFile -> openBlocks(openFile).readChunk(position));
+    }
+
+    @Override
+    public void copyUnverifiedBatches(DiskFile target) throws IOException {
+        try (DiskFile openFile = io.disk().openFile(file.getPath(), Disk.Mode.READ_DIRECT)) {
+            if (!file.isPlain()) {
+                openOrScanBlocks(openFile).copyIntactBlocks(totals.getSizeBytes(), target);
+                return;
+            }
+            long sizeBytes = Math.min(totals.getSizeBytes(), openFile.getSize());
+            for (long position = 0; position < sizeBytes; position += MAX_SCAN_BYTES) {
+                ByteBuf bytes = io.readRange(openFile, position, (int) Math.min(MAX_SCAN_BYTES, sizeBytes - position));
+                try {
+                    target.write(bytes.nioBuffer(), position);
+                } finally {
+                    bytes.release();
+                }
+            }
+        }
     }
 
     /** Returns the summary, with its index, of the batches below {@code endOffset}, which is a batch boundary. */
@@ -114,7 +151,7 @@ public final class SegmentFileReader implements SegmentReader {
         } catch (IOException e) {
             checkGeneration();
             IOException failure = DamageClassifier.indicatesDamage(e)
-                    ? new CorruptDataException("Segment file %s is damaged: %s".formatted(file.getPath(), e))
+                    ? createDamageException(e)
                     : new IOException("Cannot read segment file %s: %s".formatted(file.getPath(), e), e);
             failureListener.accept(failure);
             throw failure;
@@ -208,34 +245,86 @@ public final class SegmentFileReader implements SegmentReader {
     private BatchScanner seekOffset(DiskFile openFile, long offset) throws IOException {
         SegmentFile.Cursor cursor = file.lastCursor;
         if (cursor != null && cursor.offset() == offset && cursor.generation() == generation) {
-            return new BatchScanner(io, openFile, totals, offset, cursor.position());
+            return new BatchScanner(openSource(openFile), totals, offset, cursor.position());
         }
         SegmentSummary entries = offset == totals.getStartOffset() ? totals : loadIndex(openFile);
         return startScan(openFile, entries, entries.findEntryByOffset(offset));
     }
 
-    private BatchScanner startScan(DiskFile openFile, SegmentSummary entries, int entry) {
-        return new BatchScanner(io, openFile, totals, entries.getEntryOffset(entry), entries.getEntryPosition(entry));
+    private BatchScanner startScan(DiskFile openFile, SegmentSummary entries, int entry) throws IOException {
+        return new BatchScanner(
+                openSource(openFile), totals, entries.getEntryOffset(entry), entries.getEntryPosition(entry));
+    }
+
+    private BatchScanner.Source openSource(DiskFile openFile) throws IOException {
+        return file.isPlain()
+                ? (position, _, maxBytes) -> io.readRange(openFile, position, maxBytes)
+                : openBlocks(openFile);
+    }
+
+    private BlockReader openBlocks(DiskFile openFile) throws IOException {
+        return new BlockReader(
+                io, file, openFile, Objects.requireNonNull(loadIndexes(openFile).blocks()));
     }
 
     private SegmentSummary loadIndex(DiskFile openFile) throws IOException {
-        SegmentSummary loaded = index;
-        if (loaded != null) {
-            return loaded;
+        return loadIndexes(openFile).summary();
+    }
+
+    private FileFooter loadIndexes(DiskFile openFile) throws IOException {
+        FileFooter loaded = indexes;
+        if (loaded == null) {
+            loaded = io.footers().findFooter(file, generation);
+            if (loaded == null) {
+                loaded = file.isPlain()
+                        ? checkFooter(FileFooter.readPlainFooter(io, file, openFile, totals.getSizeBytes()))
+                        : readFooterOrScan(openFile);
+            }
+            indexes = loaded;
         }
-        long footerBytes = openFile.getSize() - totals.getSizeBytes();
-        if (footerBytes <= 0 || footerBytes > MAX_FOOTER_BYTES) {
-            throw new CorruptDataException(
-                    "The file has sizeBytes=%d, but holds the segment %s".formatted(openFile.getSize(), totals));
-        }
-        ByteBuf footer = io.readRange(openFile, totals.getSizeBytes(), (int) footerBytes);
-        byte[] encoded = ByteBufUtil.getBytes(footer);
-        footer.release();
-        loaded = SegmentSummary.decodeFooter(encoded, file.getPath());
-        if (!loaded.hasSameTotals(totals)) {
-            throw new CorruptDataException("The footer describes %s, expected %s".formatted(loaded, totals));
-        }
-        index = loaded;
         return loaded;
+    }
+
+    /** A damaged footer is reported, and the intact blocks stay readable. */
+    private FileFooter readFooterOrScan(DiskFile openFile) throws IOException {
+        FileFooter footer;
+        try {
+            footer = checkFooter(FileFooter.readFooter(io, file, openFile));
+        } catch (CorruptDataException e) {
+            if (hasRemovedBatches) {
+                // The scan could end before the blocks that replace them.
+                throw e;
+            }
+            checkGeneration();
+            failureListener.accept(createDamageException(e));
+            return new FileFooter(totals, scanBlocks(openFile).blocks());
+        }
+        io.footers().addFooter(file, generation, footer);
+        return footer;
+    }
+
+    private BlockReader scanBlocks(DiskFile openFile) throws IOException {
+        BlockReader reader = new BlockReader(io, file, openFile, new BlockIndex());
+        reader.scanBlocks();
+        return reader;
+    }
+
+    private BlockReader openOrScanBlocks(DiskFile openFile) throws IOException {
+        try {
+            return openBlocks(openFile);
+        } catch (CorruptDataException _) {
+            return scanBlocks(openFile);
+        }
+    }
+
+    private FileFooter checkFooter(FileFooter footer) throws CorruptDataException {
+        if (!footer.summary().hasSameTotals(totals)) {
+            throw new CorruptDataException("The footer describes %s, expected %s".formatted(footer.summary(), totals));
+        }
+        return footer;
+    }
+
+    private CorruptDataException createDamageException(IOException cause) {
+        return new CorruptDataException("Segment file %s is damaged: %s".formatted(file.getPath(), cause));
     }
 }

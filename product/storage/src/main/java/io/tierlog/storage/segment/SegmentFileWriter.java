@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Writes, replaces and deletes the segment files of one shard, and tracks what is unsynced. Thread-safe, if calls for the
@@ -23,6 +24,7 @@ public final class SegmentFileWriter implements Closeable {
     /** A reused file is idle if less than this fraction of its old batches is overwritten between two checks. */
     private static final int IDLE_OVERWRITE_DIVISOR = 32;
 
+    private final SegmentIo io;
     private final Disk disk;
     private final int maxOpenFiles;
     private final AlignedBufferPool buffers;
@@ -58,10 +60,8 @@ public final class SegmentFileWriter implements Closeable {
         }
     }
 
-    /** The next batches of a segment: {@code sizeBytes} in all, which belong at {@code position}. */
-    public record Write(SegmentFile file, long position, long sizeBytes, ByteRanges batches) {}
-
     public SegmentFileWriter(SegmentIo io, int maxOpenFiles) {
+        this.io = io;
         this.disk = io.disk();
         this.buffers = io.buffers();
         this.spareFiles = io.spareFiles();
@@ -73,32 +73,62 @@ public final class SegmentFileWriter implements Closeable {
      *
      * @param isReplayed whether the write repeats one of an earlier process, so that bypassed batches may follow it
      */
-    public void writeBatches(Write write, boolean isReplayed) throws IOException {
-        releaseAppender(write.file(), appendBytes(write, isReplayed));
+    public void writeBatches(SegmentWrite write, boolean isReplayed) throws IOException {
+        DirectAppender appender = acquireAppender(write.file(), write.position());
+        appendBatches(appender, write, isReplayed).run();
+        releaseAppender(write.file(), appender);
         markUnsynced(write.file());
     }
 
-    /** Writes the last batches of a segment, and {@code summary} as the footer. */
-    public void writeLastBatches(Write write, SegmentSummary summary) throws IOException {
-        byte[] footer = summary.encodeFooter();
-        ByteRanges batchesAndFooter = visitor -> {
-            write.batches().visitRanges(visitor);
-            visitor.visitRange(ByteBuffer.wrap(footer), 0, footer.length);
-        };
-        try (DirectAppender appender = appendBytes(
-                new Write(write.file(), write.position(), write.sizeBytes() + footer.length, batchesAndFooter),
-                false)) {
-            appender.truncateFile(summary.getSizeBytes() + footer.length);
-            spareFiles.recordOverwrite(write.file(), Long.MAX_VALUE);
+    /** Like {@link #writeBatches}, for the last batches of a segment. {@code summary} goes into the footer. */
+    public void writeLastBatches(SegmentWrite write, boolean isReplayed, SegmentSummary summary) throws IOException {
+        SegmentFile file = write.file();
+        try (DirectAppender appender = acquireAppender(file, write.position())) {
+            appendBatches(appender, write, isReplayed).run();
+            BlockIndex blocks = write.blocks();
+            long position = blocks == null ? summary.getSizeBytes() : blocks.getFileBytes();
+            ByteBuffer footer = new FileFooter(summary, blocks).encodeFooter(file);
+            appendBytes(appender, file, position, ByteRanges.wrapBuffer(footer), false, footer::remaining);
+            appender.truncateFile(position + footer.remaining());
+            spareFiles.recordOverwrite(file, Long.MAX_VALUE);
         }
-        markUnsynced(write.file());
+        markUnsynced(file);
+    }
+
+    /**
+     * Completes {@code blocks} with what {@code file} holds, before a write that does not follow one with the same index.
+     *
+     * @param wasClosed whether a truncation has reopened the segment, so that {@code blocks} is empty and the file may have a footer
+     */
+    public void recoverIndex(SegmentFile file, BlockIndex blocks, boolean wasClosed) throws IOException {
+        if (!disk.exists(file.getPath())) {
+            return;
+        }
+        long indexedBytes = blocks.getFileBytes();
+        DirectAppender appender = acquireAppender(file, indexedBytes);
+        if (wasClosed) {
+            try {
+                blocks.copyFrom(Objects.requireNonNull(
+                        FileFooter.readFooter(io, file, appender.getFile()).blocks()));
+            } catch (IOException e) {
+                BlockReader.rethrowUnlessDamage(e);
+            }
+        }
+        new BlockReader(io, file, appender.getFile(), blocks).scanBlocks();
+        releaseAppender(file, appender);
+        if (blocks.getFileBytes() > indexedBytes) {
+            markUnsynced(file);
+        }
     }
 
     /** Writes batches that bypass the WAL, and makes the file durable up to their end. */
-    public void writeSyncedBatches(Write write) throws IOException {
+    public void writeSyncedBatches(SegmentWrite write) throws IOException {
         SegmentFile file = write.file();
-        DirectAppender appender = appendBytes(write, false);
+        DirectAppender appender = acquireAppender(file, write.position());
+        Runnable updateIndex = appendBatches(appender, write, false);
         appender.syncFile();
+        // A checkpoint may store the index at any time, without a sync of this file.
+        updateIndex.run();
         releaseAppender(file, appender);
         if (!file.isEntrySynced) {
             disk.syncDirectory(Objects.requireNonNull(file.getDirectory().getParent()));
@@ -161,21 +191,41 @@ public final class SegmentFileWriter implements Closeable {
         }
     }
 
-    /** Returns the file's appender, which the caller releases or closes. */
-    private DirectAppender appendBytes(Write write, boolean preservesTail) throws IOException {
-        DirectAppender appender = acquireAppender(write.file(), write.position());
+    /** Returns the task that adds the written blocks to the file's index. */
+    private Runnable appendBatches(DirectAppender appender, SegmentWrite write, boolean isReplayed) throws IOException {
+        SegmentFile file = write.file();
+        BlockIndex blocks = write.blocks();
+        if (blocks == null) {
+            appendBytes(appender, file, write.position(), write.batches(), isReplayed, write::sizeBytes);
+            return () -> {};
+        }
+        long position = blocks.getFileBytes();
+        BlockWriter blockWriter = new BlockWriter(
+                io, write, blocks, isReplayed ? new BlockReader(io, file, appender.getFile(), blocks) : null);
+        if (write.sizeBytes() > 0) {
+            appendBytes(appender, file, position, blockWriter, false, () -> blockWriter.getFilePosition() - position);
+        }
+        return blockWriter::updateIndex;
+    }
+
+    private void appendBytes(
+            DirectAppender appender,
+            SegmentFile file,
+            long position,
+            ByteRanges bytes,
+            boolean preservesTail,
+            LongSupplier appendedBytes)
+            throws IOException {
         ByteBuffer staging = buffers.acquireBuffer();
         try {
             // A write that bypasses the WAL may overlap truncateReusedFiles.
-            synchronized (write.file()) {
-                appender.appendBytes(write.position(), write.batches(), staging, preservesTail);
-                spareFiles.recordOverwrite(write.file(), write.position() + write.sizeBytes());
+            synchronized (file) {
+                appender.appendBytes(position, bytes, staging, preservesTail);
+                spareFiles.recordOverwrite(file, position + appendedBytes.getAsLong());
             }
         } finally {
             buffers.releaseBuffer(staging);
         }
-
-        return appender;
     }
 
     private synchronized DirectAppender acquireAppender(SegmentFile file, long position) throws IOException {

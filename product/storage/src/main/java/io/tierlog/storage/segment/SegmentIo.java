@@ -3,12 +3,15 @@ package io.tierlog.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.format.ZstdCodec;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What the readers, writers and repairs of one data directory share. Thread-safe. */
@@ -18,6 +21,9 @@ public record SegmentIo(
         AlignedBufferPool buffers,
         SpareFiles spareFiles,
         int indexIntervalBytes,
+        FooterCache footers,
+        ZstdCodec codec,
+        AtomicInteger blockIds,
         LongAdder readBytes) {
     public static SegmentIo create(NodeEnvironment environment, StorageConfig config, SpareFiles spareFiles) {
         return new SegmentIo(
@@ -26,7 +32,20 @@ public record SegmentIo(
                 new AlignedBufferPool(environment.disk(), config.segmentFiles().ioBufferBytes()),
                 spareFiles,
                 config.segmentFiles().indexIntervalBytes(),
+                new FooterCache(),
+                new ZstdCodec(environment.allocator()),
+                new AtomicInteger(environment.random().nextInt()),
                 environment.metrics().createCounter("segment_read_bytes_total", "Bytes read from local segment files"));
+    }
+
+    /** Returns the most batch bytes of a block with more than one batch. */
+    int getMaxBlockBytes() {
+        return (int) Math.min(2L * indexIntervalBytes, RecordBatches.MAX_BATCH_BYTES);
+    }
+
+    /** Returns the batch bytes below which a block compresses too poorly to be copied to an object. */
+    int getMinChunkBytes() {
+        return getMaxBlockBytes() / 3;
     }
 
     /** Reads exactly {@code length} bytes, bypassing the page cache. The caller releases them. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A temporary file that receives another replica's copy of a segment. It is open only during a call, because any number of partitions may be under repair. Blocking; used by one thread at a time. */
 public final class SegmentReplacement {
@@ -15,7 +16,12 @@ public final class SegmentReplacement {
     private final SegmentSummary expected;
     private final SegmentSummary received;
 
-    public SegmentReplacement(SegmentIo io, Path path, SegmentSummary expected) {
+    private final SegmentFile file;
+    private final @Nullable BlockIndex blocks;
+
+    public SegmentReplacement(SegmentIo io, SegmentFile replacedFile, Path path, SegmentSummary expected) {
+        this.file = replacedFile.copyIdentity();
+        this.blocks = file.isPlain() ? null : new BlockIndex();
         this.io = io;
         this.path = path;
         this.expected = expected;
@@ -26,6 +32,11 @@ public final class SegmentReplacement {
         return path;
     }
 
+    /** Returns the size of the file without its footer. */
+    public long getStoredBytes() {
+        return blocks == null ? received.getSizeBytes() : blocks.getFileBytes();
+    }
+
     /** Verifies and writes the next batches. */
     public void appendBatches(ByteBuf batches) throws IOException {
         RecordBatches.verifyBatches(batches, received.getEndOffset(), expected.getEpoch());
@@ -33,7 +44,20 @@ public final class SegmentReplacement {
             throw new CorruptDataException("The batches for path=%s exceed the segment %s".formatted(path, expected));
         }
         try (DirectAppender appender = openAppender()) {
-            writeBytes(appender, batches.nioBuffer());
+            if (blocks == null) {
+                writeBytes(appender, ByteRanges.wrapBuffer(batches.nioBuffer()));
+            } else {
+                SegmentWrite write = new SegmentWrite(
+                        file,
+                        blocks,
+                        received.getSizeBytes(),
+                        received.getChecksum(),
+                        batches.readableBytes(),
+                        ByteRanges.wrapBatches(batches));
+                BlockWriter blockWriter = new BlockWriter(io, write, blocks, null);
+                writeBytes(appender, blockWriter);
+                blockWriter.updateIndex();
+            }
         }
         received.addBatches(batches, io.indexIntervalBytes());
     }
@@ -44,10 +68,10 @@ public final class SegmentReplacement {
             throw new CorruptDataException(
                     "The batches for path=%s are %s, expected %s".formatted(path, received, expected));
         }
-        byte[] footer = received.encodeFooter();
+        ByteBuffer footer = new FileFooter(received, blocks).encodeFooter(file);
         try (DirectAppender appender = openAppender()) {
-            writeBytes(appender, ByteBuffer.wrap(footer));
-            appender.truncateFile(received.getSizeBytes() + footer.length);
+            writeBytes(appender, ByteRanges.wrapBuffer(footer));
+            appender.truncateFile(getStoredBytes() + footer.remaining());
             appender.syncFile();
         }
     }
@@ -63,10 +87,10 @@ public final class SegmentReplacement {
         return new DirectAppender(io.disk(), path);
     }
 
-    private void writeBytes(DirectAppender appender, ByteBuffer source) throws IOException {
+    private void writeBytes(DirectAppender appender, ByteRanges source) throws IOException {
         ByteBuffer staging = io.buffers().acquireBuffer();
         try {
-            appender.appendBytes(received.getSizeBytes(), ByteRanges.wrapBuffer(source), staging, false);
+            appender.appendBytes(getStoredBytes(), source, staging, false);
         } finally {
             io.buffers().releaseBuffer(staging);
         }

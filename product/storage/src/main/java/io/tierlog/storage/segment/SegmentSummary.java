@@ -1,14 +1,9 @@
 package io.tierlog.storage.segment;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.RecordBatches;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
@@ -17,7 +12,6 @@ import java.util.Arrays;
  * is the implicit entry 0. Not thread-safe, but a {@link #createView view} may be passed to another thread.
  */
 public final class SegmentSummary {
-    private static final BlobFormat FOOTER_FORMAT = new BlobFormat("segment footer", 0x544C5346, 1);
     private static final long[] NO_ENTRIES = {};
     private static final int OFFSET = 0;
     private static final int POSITION = 1;
@@ -59,23 +53,12 @@ public final class SegmentSummary {
         return summary;
     }
 
-    static SegmentSummary decodeFooter(byte[] footer, Path path) throws IOException {
-        return Decoder.decodeBlob(FOOTER_FORMAT, footer, path, SegmentSummary::readFrom);
-    }
-
     public void writeTo(ByteBuf output) {
         output.writeLong(startOffset).writeInt(epoch).writeLong(endOffset).writeLong(sizeBytes);
         output.writeLong(maxTimestamp).writeLong(checksum).writeInt(lastEntry);
         for (int index = 0; index < lastEntry * FIELD_COUNT; index++) {
             output.writeLong(entries[index]);
         }
-    }
-
-    /** Returns the bytes that follow the batches in the file of a closed segment. */
-    byte[] encodeFooter() {
-        ByteBuf output = Unpooled.buffer();
-        writeTo(output);
-        return FOOTER_FORMAT.encode(ByteBufUtil.getBytes(output));
     }
 
     /** Adds the next batch, with an index entry if {@code indexIntervalBytes} have passed since the last one. */

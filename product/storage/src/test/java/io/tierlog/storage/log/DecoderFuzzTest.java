@@ -72,7 +72,7 @@ class DecoderFuzzTest {
     }
 
     private static ByteBuf encodePayload(Checkpoint checkpoint) {
-        return Unpooled.copiedBuffer(checkpoint.copyState().encodePayload().toArray(byte[][]::new));
+        return Unpooled.copiedBuffer(checkpoint.copyState().encodeWithIndexes().toArray(byte[][]::new));
     }
 
     private static LogState createState() {
@@ -82,7 +82,7 @@ class DecoderFuzzTest {
         ShardProducers producers = new ShardProducers(
                 environment.threads().createEventLoop("shard"), Duration.ofDays(1), 1 << 20, environment.metrics());
         producers.setClusterTimeMs(1000);
-        state.addSegment(2, new SegmentSummary(0, 1), false);
+        state.addSegment(2, new SegmentSummary(0, 1), false, false);
         for (int offset = 0; offset < 6; offset++) {
             ByteBuf batch = TestBatches.createProducerBatch(offset % 2, 0, offset / 2, 1);
             RecordBatches.assignPosition(batch, 0, offset, 1);

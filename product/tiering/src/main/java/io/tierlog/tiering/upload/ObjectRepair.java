@@ -74,7 +74,7 @@ public final class ObjectRepair {
     private CompletableFuture<RepairInputs> readInputs(ObjectReader reader, String key, RemoteSegment entry) {
         return SegmentFooter.readCommittedFooter(reader, key, entry)
                 .thenCompose(footer -> footer.readProducerSnapshot(reader, codec)
-                        .thenApply(snapshot -> new RepairInputs(snapshot, footer.computeDigest())))
+                        .thenApply(snapshot -> new RepairInputs(snapshot, footer)))
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         StoreHealth.indicatesDamage(error)
                                 ? new IOException(

@@ -1,6 +1,7 @@
 package io.tierlog.tiering.upload;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.BatchBlock;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.transaction.SegmentTransactions;
 import io.tierlog.metadata.OpenUpload;
@@ -9,13 +10,32 @@ import io.tierlog.objectformat.SegmentEncoder;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.SegmentReader;
 import io.tierlog.tiering.context.TieringInputs;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one local segment as an object. Owned by the shard's event loop. */
 final class SegmentTransfer implements ObjectContent {
+    private record LocalBatchReader(SegmentReader reader) implements SegmentEncoder.BatchReader {
+        @Override
+        public ByteBuf readBatches(long offset, long limitOffset, int maxBytes) throws IOException {
+            return reader.readBatches(offset, limitOffset, maxBytes);
+        }
+
+        @Override
+        public long findChunkPosition(long position) throws IOException {
+            return reader.findChunkPosition(position);
+        }
+
+        @Override
+        public BatchBlock readChunk(long position) throws IOException {
+            return reader.readChunk(position);
+        }
+    }
+
     private final UploadResources resources;
     private final SegmentEncoder encoder;
     private final byte[] producerSnapshot;
@@ -67,7 +87,13 @@ final class SegmentTransfer implements ObjectContent {
                                 ? log.readProducerSnapshot(endOffset, computeSnapshotBatchCount(batchBytes))
                                 : CompletableFuture.completedFuture(repairInputs.producerSnapshot()),
                         (reader, snapshot) -> new SegmentEncoder.Source(
-                                reader::readBatches, endOffset, dataEpoch, checksum, snapshot, transactions));
+                                new LocalBatchReader(reader),
+                                endOffset,
+                                dataEpoch,
+                                checksum,
+                                snapshot,
+                                transactions,
+                                repairInputs == null ? List.of() : repairInputs.layout()));
         return Futures.completeOn(replica.getEventLoop(), source).thenCompose(openedSource -> {
             SegmentTransfer transfer = new SegmentTransfer(resources, replica, upload, openedSource, repairInputs);
             return ObjectTransfer.transferObject(
@@ -111,8 +137,7 @@ final class SegmentTransfer implements ObjectContent {
 
     private RemoteSegment finishTransfer() {
         SegmentFooter footer = encoder.getFooter();
-        resources.repairInputs.addInputs(
-                footer.identity().segmentId(), new RepairInputs(producerSnapshot, footer.computeDigest()));
+        resources.repairInputs.addInputs(footer.identity().segmentId(), new RepairInputs(producerSnapshot, footer));
         return footer.createEntry(0);
     }
 }
