@@ -23,6 +23,7 @@ import io.tierlog.replication.repair.SegmentRepairer;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.SharedBlock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -177,12 +178,19 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     @Override
     public void onSynced() {
         if (role instanceof Role.Leader(PartitionLeader leader)) {
-            leader.advanceHighWatermark();
+            leader.onSynced();
             listener.onLeaderSynced();
         } else if (role instanceof Role.Follower(PartitionFollower follower)) {
             follower.onSynced();
         } else {
             startRole();
+        }
+    }
+
+    @Override
+    public void onBlockEncoded(SharedBlock block) {
+        if (role instanceof Role.Leader(PartitionLeader leader)) {
+            leader.offerBlock(block);
         }
     }
 

@@ -24,6 +24,9 @@ public interface LocalLog {
 
         /** Reports that a reader found the file of {@code segment} missing, short, unreadable or corrupt. */
         void onSegmentDamaged(LocalSegment segment);
+
+        /** Reports the compression of batches that {@link #appendAsLeader} has appended in the last epoch. They may be unsynced. */
+        default void onBlockEncoded(SharedBlock block) {}
     }
 
     PartitionId getPartitionId();
@@ -78,6 +81,18 @@ public interface LocalLog {
      * @throws CorruptDataException if a checksum, an offset or an epoch is wrong; nothing is appended then
      */
     void appendAsFollower(ByteBuf batches) throws CorruptDataException;
+
+    /**
+     * Offers the leader's block for appended batches. The segment file gets it if they are not written yet, and if its header
+     * describes them. The caller has verified its checksum.
+     */
+    void addLeaderBlock(SharedBlock block);
+
+    /**
+     * Returns whether {@link Listener#onBlockEncoded} will probably report the unsynced batches before they are synced. A
+     * later {@link Listener#onSynced} is certain.
+     */
+    boolean expectsEncodedBlocks();
 
     /** Closes the open segment, if there is one. The next batch starts a new segment, so none is ever empty. */
     void closeSegment();

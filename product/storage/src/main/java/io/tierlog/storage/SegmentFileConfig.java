@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param ioBufferBytes the largest single read or write; a multiple of {@link Disk#BLOCK_SIZE}
  * @param indexIntervalBytes the distance between entries of a segment's sparse index
  * @param maxOpenFiles the number of segment files that stay open for writing
- * @param flushDelay the time, or at most twice that, after which cached batches are written even if the tail cache has space
+ * @param flushDelay the time, or at most twice that (on a follower: two to three times), after which cached batches are written even if the tail cache has space
  */
 public record SegmentFileConfig(int ioBufferBytes, int indexIntervalBytes, int maxOpenFiles, Duration flushDelay) {
     public SegmentFileConfig {

@@ -1,13 +1,18 @@
 package io.tierlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.BatchBlock;
+import io.tierlog.common.format.BatchBlockEncoder;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.format.ZstdCodec;
 import io.tierlog.storage.producer.ProducerTable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,6 +27,7 @@ import org.apache.kafka.common.compress.Compression;
 /** Applies random changes to one log and to its model, and remembers which model states a crash may leave. */
 final class ModelReplica implements LocalLog.Listener {
     private static final int PRODUCER_COUNT = 3;
+    private static final ZstdCodec CODEC = new ZstdCodec(new UnpooledByteBufAllocator(false));
 
     /** A model state, and the highest offset that was declared committed while the log had it. */
     private record Version(ModelLog model, long committedOffset) {}
@@ -116,6 +122,8 @@ final class ModelReplica implements LocalLog.Listener {
             addVersion(getModel().deleteSegmentsBelow(getCommittedOffset()), getCommittedOffset());
         } else if (choice < 30) {
             commitOffset(drawUncommittedBoundary());
+        } else if (choice < 40) {
+            addLeaderBlock();
         } else {
             appendBatches();
         }
@@ -152,6 +160,19 @@ final class ModelReplica implements LocalLog.Listener {
         damageReportCount++;
     }
 
+    @Override
+    public void onBlockEncoded(SharedBlock shared) {
+        if (isCutPending) {
+            return;
+        }
+        List<ModelLog.Batch> expected = getModel().getBatches().stream()
+                .filter(batch -> batch.baseOffset() >= shared.startOffset() && batch.baseOffset() < shared.getEndOffset())
+                .toList();
+        ByteBuf actual = assertDoesNotThrow(() -> shared.block().decodeBatches(CODEC));
+        assertThat(actual).isEqualTo(ModelLog.concatenateBatches(expected));
+        actual.release();
+    }
+
     private void openLog() {
         log = store.openLog(partitionId);
         log.setListener(this);
@@ -178,6 +199,34 @@ final class ModelReplica implements LocalLog.Listener {
             log.appendAsFollower(bytes);
         }
         addVersion(models.getLast(), getCommittedOffset());
+        if (!isLeader && random.nextInt(3) == 0) {
+            addLeaderBlock();
+        }
+    }
+
+    /** Offers a block for some of the last batches. One in five holds other records at the same offsets. */
+    private void addLeaderBlock() {
+        if (log.getSegments().isEmpty()) {
+            return;
+        }
+        long segmentOffset = log.getSegments().getLast().getStartOffset();
+        List<ModelLog.Batch> batches = getModel().getBatches().stream()
+                .filter(batch -> batch.baseOffset() >= segmentOffset)
+                .toList();
+        int startIndex = random.nextInt(Math.max(0, batches.size() - 5), batches.size());
+        int endIndex = random.nextInt(startIndex, batches.size()) + 1;
+        long startChecksum = RecordBatches.updateChecksum(
+                RecordBatches.INITIAL_CHECKSUM, ModelLog.concatenateBatches(batches.subList(0, startIndex)));
+        ByteBuf bytes = ModelLog.concatenateBatches(batches.subList(startIndex, endIndex))
+                .copy();
+        if (random.nextInt(5) == 0) {
+            int sizeBytes = RecordBatches.getSizeBytes(bytes, 0);
+            bytes.setByte(sizeBytes - 1, ~bytes.getByte(sizeBytes - 1));
+            TestBatches.updateCrc(bytes.slice(0, sizeBytes));
+        }
+        BatchBlock block = new BatchBlockEncoder(CODEC).encodeBlock(bytes, startChecksum);
+        log.addLeaderBlock(SharedBlock.copyBlock(batches.get(startIndex).baseOffset(), block));
+        block.stored().release();
     }
 
     private ModelLog.Batch createBatch(ModelLog model, int maxValueBytes) {

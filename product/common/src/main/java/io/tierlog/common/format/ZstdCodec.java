@@ -15,8 +15,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses and decompresses the readable bytes of buffers. Thread-safe. Direct buffers are processed in place, with
- * native contexts that are reused for the life of the process; heap buffers are copied.
+ * Compresses and decompresses the readable bytes of buffers. Thread-safe. Direct buffers are processed in place, and
+ * heap buffers are copied. The native contexts are reused for the life of the codec.
  */
 public final class ZstdCodec {
     /** See journal/object-format.md for the speeds and ratios of the levels. */
@@ -37,18 +37,18 @@ public final class ZstdCodec {
         int sizeBytes = source.readableBytes();
         int boundBytes = Math.toIntExact(Zstd.compressBound(sizeBytes));
         ByteBuf compressed;
+        ZstdCompressCtx context =
+                Objects.requireNonNullElseGet(idleCompressors.poll(), () -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
         if (source.isDirect()) {
             compressed = allocator.directBuffer(boundBytes);
             ByteBuffer input = source.nioBuffer();
             ByteBuffer output = compressed.nioBuffer(0, boundBytes);
-            ZstdCompressCtx context = Objects.requireNonNullElseGet(
-                    idleCompressors.poll(), () -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
             compressed.writerIndex(context.compressDirectByteBuffer(
                     output, output.position(), boundBytes, input, input.position(), sizeBytes));
-            idleCompressors.add(context);
         } else {
-            compressed = Unpooled.wrappedBuffer(Zstd.compress(ByteBufUtil.getBytes(source), ZSTD_LEVEL));
+            compressed = Unpooled.wrappedBuffer(context.compress(ByteBufUtil.getBytes(source)));
         }
+        idleCompressors.add(context);
         if (compressed.readableBytes() < sizeBytes - sizeBytes / 8) {
             return compressed;
         }
@@ -68,11 +68,7 @@ public final class ZstdCodec {
     public ByteBuf decompressBytes(ByteBuf compressed, int sizeBytes, String source) throws CorruptDataException {
         ByteBuf contents = allocator.buffer(sizeBytes);
         try {
-            if (compressed.isDirect() && contents.isDirect()) {
-                contents.writerIndex(decompressDirect(compressed.nioBuffer(), contents.nioBuffer(0, sizeBytes)));
-            } else {
-                contents.writeBytes(Zstd.decompress(ByteBufUtil.getBytes(compressed), sizeBytes));
-            }
+            decompressInto(compressed, sizeBytes, contents);
             if (contents.readableBytes() != sizeBytes) {
                 throw new CorruptDataException(
                         "%s has sizeBytes=%d, expected %d".formatted(source, contents.readableBytes(), sizeBytes));
@@ -85,11 +81,17 @@ public final class ZstdCodec {
         }
     }
 
-    private int decompressDirect(ByteBuffer input, ByteBuffer output) {
+    private void decompressInto(ByteBuf compressed, int sizeBytes, ByteBuf contents) {
         ZstdDecompressCtx context = Objects.requireNonNullElseGet(idleDecompressors.poll(), ZstdDecompressCtx::new);
         try {
-            return context.decompressDirectByteBuffer(
-                    output, output.position(), output.remaining(), input, input.position(), input.remaining());
+            if (compressed.isDirect() && contents.isDirect()) {
+                ByteBuffer input = compressed.nioBuffer();
+                ByteBuffer output = contents.nioBuffer(0, sizeBytes);
+                contents.writerIndex(context.decompressDirectByteBuffer(
+                        output, output.position(), sizeBytes, input, input.position(), input.remaining()));
+            } else {
+                contents.writeBytes(context.decompress(ByteBufUtil.getBytes(compressed), sizeBytes));
+            }
         } finally {
             idleDecompressors.add(context);
         }

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.BatchBlock;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.IdCodec;
 import io.tierlog.common.format.ZstdCodec;
@@ -258,8 +259,8 @@ final class FollowerStream implements ConnectionHandler {
         // The follower is null for an ended subscription, whose message is read and ignored.
         PartitionFollower follower = followers.get(received.readInt());
         switch (type) {
-            case PullProtocol.BATCHES -> {
-                if (!handleBatches(received, follower)) {
+            case PullProtocol.BATCHES, PullProtocol.BLOCK -> {
+                if (!(type == PullProtocol.BLOCK ? handleBlock(received, follower) : handleBatches(received, follower))) {
                     received.readerIndex(messageIndex);
                     return false;
                 }
@@ -278,11 +279,7 @@ final class FollowerStream implements ConnectionHandler {
     private boolean handleBatches(ByteBuf received, @Nullable PartitionFollower follower) throws CorruptDataException {
         boolean startsSegment = received.readBoolean();
         ByteBuf batches = PullProtocol.readSizedBytes(received);
-
-        if (batches.readableBytes() > logStore.getAppendLimitBytes()) {
-            throw new CorruptDataException("The leader sent sizeBytes=%d of batches, above this broker's limit of %d"
-                    .formatted(batches.readableBytes(), logStore.getAppendLimitBytes()));
-        }
+        checkAppendLimit(batches.readableBytes());
         if (follower != null) {
             if (!logStore.hasAppendCapacity(batches.readableBytes())) {
                 return false;
@@ -291,6 +288,33 @@ final class FollowerStream implements ConnectionHandler {
             follower.appendBatches(batches, startsSegment);
         }
         return true;
+    }
+
+    /** Returns false if the log store has no capacity for the batches. */
+    private boolean handleBlock(ByteBuf received, @Nullable PartitionFollower follower) throws CorruptDataException {
+        boolean startsSegment = received.readBoolean();
+        long startOffset = received.readLong();
+        BatchBlock block = BatchBlock.readFrom(received);
+        checkAppendLimit(block.sizeBytes());
+        if (follower == null) {
+            return true;
+        }
+        if (block.endOffset() > follower.getEndOffset()) {
+            if (!logStore.hasAppendCapacity(block.sizeBytes())) {
+                return false;
+            }
+            pacing.countAppend();
+            follower.appendBlock(startOffset, block, startsSegment, codec);
+        }
+        follower.addLeaderBlock(startOffset, block);
+        return true;
+    }
+
+    private void checkAppendLimit(int sizeBytes) throws CorruptDataException {
+        if (sizeBytes > logStore.getAppendLimitBytes()) {
+            throw new CorruptDataException("The leader sent sizeBytes=%d of batches, above this broker's limit of %d"
+                    .formatted(sizeBytes, logStore.getAppendLimitBytes()));
+        }
     }
 
     private static void handleHighWatermark(ByteBuf received, @Nullable PartitionFollower follower) {

@@ -2,9 +2,13 @@ package io.tierlog.replication.follower;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.BatchBlock;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.format.ZstdCodec;
 import io.tierlog.replication.protocol.EpochHistory;
 import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.SharedBlock;
 import io.tierlog.storage.producer.ProducerCodec;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -91,6 +95,32 @@ public final class PartitionFollower {
         if (startsSegment) {
             replica.onSegmentsChanged();
         }
+    }
+
+    long getEndOffset() {
+        return log.getEndOffset();
+    }
+
+    /** Appends the batches of {@code block} that the log lacks. */
+    void appendBlock(long startOffset, BatchBlock block, boolean startsSegment, ZstdCodec codec)
+            throws CorruptDataException {
+        ByteBuf batches = block.decodeBatches(codec);
+        try {
+            if (startOffset < log.getEndOffset()) {
+                RecordBatches.verifyBatches(batches, startOffset, log.getLastEpoch());
+                while (batches.isReadable()
+                        && RecordBatches.getBaseOffset(batches, batches.readerIndex()) < log.getEndOffset()) {
+                    batches.skipBytes(RecordBatches.getSizeBytes(batches, batches.readerIndex()));
+                }
+            }
+            appendBatches(batches, startsSegment);
+        } finally {
+            batches.release();
+        }
+    }
+
+    void addLeaderBlock(long startOffset, BatchBlock block) {
+        log.addLeaderBlock(SharedBlock.copyBlock(startOffset, block));
     }
 
     void advanceHighWatermark(long leaderHighWatermark) {

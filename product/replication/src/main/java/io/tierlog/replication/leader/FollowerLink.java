@@ -1,5 +1,7 @@
 package io.tierlog.replication.leader;
 
+import io.tierlog.storage.SharedBlock;
+
 /** A partition leader's view of one follower's subscription. Used on the shard's event loop. */
 interface FollowerLink {
     /** Returns the broker epoch with which the follower connected. */
@@ -17,6 +19,12 @@ interface FollowerLink {
 
     /** Notes that the leader's log has entries that were not sent. */
     void offerEntries();
+
+    /** Sends {@code block} if that saves the follower its compression. */
+    void offerBlock(SharedBlock block);
+
+    /** Notes that the leader's log has synced batches whose blocks the subscription may be waiting for. */
+    void onLeaderSynced();
 
     void offerHighWatermark();
 

@@ -14,6 +14,7 @@ import io.tierlog.replication.protocol.FrameCompressor;
 import io.tierlog.replication.protocol.HandleMap;
 import io.tierlog.replication.protocol.PullProtocol;
 import io.tierlog.replication.protocol.RangeReader;
+import io.tierlog.storage.SharedBlock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -49,6 +50,9 @@ final class LeaderStream implements ConnectionHandler {
         /** Returns null if the frames for {@code followerId} are not compressed. */
         @Nullable
         FrameCompressor createCompressor(int followerId);
+
+        /** Returns whether {@code replication.compression} is on. */
+        boolean sendsBlocks();
 
         void requestFlush();
 
@@ -246,12 +250,51 @@ final class LeaderStream implements ConnectionHandler {
         return getFrame().writeByte(type).writeInt(handle);
     }
 
+    void requestFlush() {
+        owner.requestFlush();
+    }
+
+    boolean hasCredit() {
+        return creditBytes > getFrameSize();
+    }
+
+    boolean sendsBlocks() {
+        return owner.sendsBlocks();
+    }
+
+    /**
+     * Returns whether batches that the follower has are sent again as blocks. Between racks that would double the bytes, which
+     * cost more than the follower's compression. Half of the window is left to new batches.
+     */
+    boolean repeatsBatchesAsBlocks() {
+        return compressor == null && creditBytes - getFrameSize() > PullProtocol.WINDOW_BYTES / 2;
+    }
+
+    void writeBlock(int handle, boolean startsSegment, SharedBlock shared) {
+        if (compressor != null) {
+            sendFrame(compressor);
+        }
+        ByteBuf message = startMessage(PullProtocol.BLOCK, handle).writeBoolean(startsSegment);
+        ByteBuf stored = shared.block().stored();
+        shared.block()
+                .writeHeader(message.writeLong(shared.startOffset()))
+                .writeBytes(stored, stored.readerIndex(), stored.readableBytes());
+        if (compressor != null) {
+            sendFrame(null);
+        }
+        sendFrameIfFull();
+    }
+
+    void sendFrameIfFull() {
+        if (getFrameSize() >= MAX_FRAME_BYTES / 2) {
+            sendFrame(compressor);
+        }
+    }
+
     void flushMessages() {
-        while (creditBytes > getFrameSize() && !entryQueue.isEmpty()) {
+        while (hasCredit() && !entryQueue.isEmpty()) {
             entryQueue.removeFirst().writeEntries();
-            if (getFrameSize() >= MAX_FRAME_BYTES / 2) {
-                sendFrame();
-            }
+            sendFrameIfFull();
         }
         if (probeRequested) {
             probeRequested = false;
@@ -261,7 +304,7 @@ final class LeaderStream implements ConnectionHandler {
         if (frame != null) {
             writeHighWatermarks();
         }
-        sendFrame();
+        sendFrame(compressor);
         startDiskReads();
     }
 
@@ -281,7 +324,7 @@ final class LeaderStream implements ConnectionHandler {
         }
     }
 
-    private void sendFrame() {
+    private void sendFrame(@Nullable FrameCompressor frameCompressor) {
         ByteBuf completed = frame;
         if (completed != null) {
             frame = null;
@@ -291,7 +334,7 @@ final class LeaderStream implements ConnectionHandler {
                     Math.max(2L * sizeBytes, frameCapacityHint - frameCapacityHint / 8), 256, MAX_FRAME_BYTES);
             creditBytes -= sizeBytes;
             ticksSinceSend = 0;
-            connection.send(compressor == null ? completed : compressor.compressFrame(completed));
+            connection.send(frameCompressor == null ? completed : frameCompressor.compressFrame(completed));
         }
     }
 

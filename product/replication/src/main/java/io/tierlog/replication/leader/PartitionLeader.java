@@ -14,6 +14,7 @@ import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.SharedBlock;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -187,6 +188,26 @@ public final class PartitionLeader implements Leadership {
             proposeChanges();
         }
         requestTick();
+    }
+
+    /** Offers a block of this epoch's batches to the followers. */
+    public void offerBlock(SharedBlock block) {
+        for (FollowerProgress follower : commitState.getFollowers()) {
+            FollowerLink link = follower.getLink();
+            if (link != null) {
+                link.offerBlock(block);
+            }
+        }
+    }
+
+    public void onSynced() {
+        for (FollowerProgress follower : commitState.getFollowers()) {
+            FollowerLink link = follower.getLink();
+            if (link != null) {
+                link.onLeaderSynced();
+            }
+        }
+        advanceHighWatermark();
     }
 
     @Override

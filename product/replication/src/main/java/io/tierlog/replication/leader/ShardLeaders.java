@@ -45,7 +45,7 @@ public final class ShardLeaders {
     private long lastFlushNanos;
     private boolean flushScheduled;
 
-    /** With a {@code crossRackCodec}, the frames for followers in other racks are compressed. */
+    /** With a {@code crossRackCodec}, the frames for followers in other racks are compressed, and all followers get blocks. */
     public ShardLeaders(
             NodeEnvironment environment,
             EventLoop loop,
@@ -137,6 +137,11 @@ public final class ShardLeaders {
             BrokerRegistration follower = cluster.findBroker(followerId);
             boolean crossRack = leader != null && follower != null && !Objects.equals(leader.rack(), follower.rack());
             return crossRack && crossRackCodec != null ? new FrameCompressor(crossRackCodec) : null;
+        }
+
+        @Override
+        public boolean sendsBlocks() {
+            return crossRackCodec != null;
         }
 
         /** Sends what the streams have pending, at the end of the loop iteration or when the pacing allows. */

@@ -12,6 +12,7 @@ import io.tierlog.replication.protocol.PullProtocol;
 import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.SharedBlock;
 import io.tierlog.storage.TailRange;
 import java.time.Duration;
 import java.util.Objects;
@@ -170,6 +171,34 @@ final class Subscription implements FollowerLink {
     }
 
     @Override
+    public void offerBlock(SharedBlock block) {
+        if (ended || resetting || !stream.sendsBlocks()) {
+            return;
+        }
+        if (sentOffset >= block.getEndOffset()) {
+            if (stream.repeatsBatchesAsBlocks()) {
+                stream.writeBlock(handle, false, block);
+            }
+        } else if (sentEpoch == leader.getLeaderEpoch() && sentOffset >= getSyncedOffset()) {
+            // Unsynced batches are cached, so no read from the disk is in progress.
+            while (sentOffset < block.startOffset() && stream.hasCredit() && writeCachedBatches(block.startOffset())) {
+                stream.requestFlush();
+            }
+            if (sentOffset >= block.startOffset() && stream.hasCredit()) {
+                stream.writeBlock(handle, isSegmentStart(sentOffset), block);
+                advanceCursor(block.getEndOffset());
+            }
+        }
+    }
+
+    @Override
+    public void onLeaderSynced() {
+        if (sentOffset < getSendableOffset()) {
+            offerEntries();
+        }
+    }
+
+    @Override
     public void offerHighWatermark() {
         if (!highWatermarkQueued) {
             highWatermarkQueued = true;
@@ -195,25 +224,10 @@ final class Subscription implements FollowerLink {
             return;
         }
         writeEpochMarkers();
-        if (sentOffset < log.getEndOffset()) {
-            TailRange range = sentOffset < log.getStartOffset()
-                    ? null
-                    : log.findTailRange(sentOffset, log.getEndOffset(), rangeReader.maxRangeBytes());
-            if (range == null) {
-                stream.queueDiskRead(this);
-                return;
-            }
-            long endOffset = range.getEndOffset();
-            int sizeBytes = range.getSizeBytes();
-            ByteBuf frame = stream.getFrame().ensureWritable(sizeBytes + 10);
-            int headerIndex = frame.writerIndex();
-            frame.writeByte(PullProtocol.BATCHES)
-                    .writeInt(handle)
-                    .writeBoolean(false)
-                    .writeInt(sizeBytes);
-            range.copyTo(frame);
-            frame.setBoolean(headerIndex + 5, isSegmentStart(sentOffset));
-            advanceCursor(endOffset);
+        long sendableOffset = getSendableOffset();
+        if (sentOffset < sendableOffset && !writeCachedBatches(sendableOffset)) {
+            stream.queueDiskRead(this);
+            return;
         }
         requeueEntries();
     }
@@ -258,6 +272,37 @@ final class Subscription implements FollowerLink {
                 });
     }
 
+    /** A large write is sent as its blocks, or, if they do not come, once the leader has synced it. */
+    private long getSendableOffset() {
+        return stream.sendsBlocks() && sentEpoch == leader.getLeaderEpoch() && log.expectsEncodedBlocks()
+                ? getSyncedOffset()
+                : log.getEndOffset();
+    }
+
+    private long getSyncedOffset() {
+        return log.getSyncedPosition().endOffset();
+    }
+
+    /** Writes one range of batches below {@code limitOffset}, or returns false if the next batch is not cached. */
+    private boolean writeCachedBatches(long limitOffset) {
+        TailRange range = sentOffset < log.getStartOffset()
+                ? null
+                : log.findTailRange(sentOffset, limitOffset, rangeReader.maxRangeBytes());
+        if (range == null) {
+            return false;
+        }
+        long endOffset = range.getEndOffset();
+        int sizeBytes = range.getSizeBytes();
+        ByteBuf frame = stream.getFrame().ensureWritable(sizeBytes + 10);
+        int headerIndex = frame.writerIndex();
+        frame.writeByte(PullProtocol.BATCHES).writeInt(handle).writeBoolean(false).writeInt(sizeBytes);
+        range.copyTo(frame);
+        frame.setBoolean(headerIndex + 5, isSegmentStart(sentOffset));
+        advanceCursor(endOffset);
+        stream.sendFrameIfFull();
+        return true;
+    }
+
     private void startSyncTiming() {
         if (timedOffset < 0) {
             timedOffset = sentOffset;
@@ -300,7 +345,7 @@ final class Subscription implements FollowerLink {
 
     private void requeueEntries() {
         entriesQueued = false;
-        if (!ended && (sentOffset < log.getEndOffset() || sentEpoch != leader.getLeaderEpoch())) {
+        if (!ended && (sentOffset < getSendableOffset() || sentEpoch != leader.getLeaderEpoch())) {
             offerEntries();
         }
     }

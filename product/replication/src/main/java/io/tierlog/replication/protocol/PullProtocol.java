@@ -42,6 +42,11 @@ public final class PullProtocol {
     public static final byte END = 17;
     /** Leader, alone in its frame: the messages of a frame as one zstd frame. Grants count the uncompressed bytes. */
     public static final byte COMPRESSED = 18;
+    /**
+     * Leader: handle, whether the first batch is new and starts a segment, start offset, a block of its segment file. The follower
+     * appends the batches that it lacks, and stores the block instead of compressing them.
+     */
+    public static final byte BLOCK = 19;
 
     /** The bytes that a leader may send ahead of the follower's appends. */
     public static final int WINDOW_BYTES = 16 << 20;
@@ -88,6 +93,7 @@ public final class PullProtocol {
                     case RESET -> 20;
                     case EPOCH_MARKER, PROBE -> 8;
                     case BATCHES -> 9;
+                    case BLOCK -> 13;
                     case HIGH_WATERMARK -> 12;
                     default -> throw createUnexpectedTypeException(type);
                 });

@@ -10,6 +10,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.PartitionState;
 import java.util.HashMap;
+import io.tierlog.storage.SharedBlock;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -394,6 +395,12 @@ class CommitStateTest {
 
         @Override
         public void offerEntries() {}
+
+        @Override
+        public void offerBlock(SharedBlock block) {}
+
+        @Override
+        public void onLeaderSynced() {}
 
         @Override
         public void offerHighWatermark() {}

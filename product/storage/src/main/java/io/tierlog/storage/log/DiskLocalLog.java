@@ -12,6 +12,7 @@ import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.LogTransactions;
 import io.tierlog.storage.SegmentReader;
 import io.tierlog.storage.SegmentRepair;
+import io.tierlog.storage.SharedBlock;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.batch.BatchValidator;
@@ -48,6 +49,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     private final ShardProducers producers;
     private final LogState state;
     private final TailIndex tailIndex = new TailIndex();
+    private final FlushState flushState = new FlushState();
     private @Nullable Listener listener;
     private int logId;
     private LogPosition syncedPosition = LogPosition.EMPTY;
@@ -57,6 +59,9 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     /** The end offset that a pending truncation or reset leaves. */
     private long pendingCutOffset = NO_PENDING_CUT;
+
+    /** The epoch of the last {@link #appendAsLeader} since the last truncation or reset. */
+    private int ledEpoch = LogPosition.NO_EPOCH;
 
     private boolean hasUnsealedChanges;
     private boolean isDeleted;
@@ -98,6 +103,11 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     @Override
     public TailIndex getTailIndex() {
         return tailIndex;
+    }
+
+    @Override
+    public FlushState getFlushState() {
+        return flushState;
     }
 
     @Override
@@ -180,7 +190,8 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         if (RecordBatches.hasLogAppendTime(batch, batch.readerIndex())) {
             BatchValidator.raiseLogAppendTime(batch, state.getProducers().getLastLogAppendTimeMs());
         }
-        appendBatch(batch, batch.readerIndex());
+        ledEpoch = state.getLastEpoch();
+        appendBatch(batch, batch.readerIndex(), false);
     }
 
     @Override
@@ -191,7 +202,32 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         }
         int endIndex = batches.writerIndex();
         for (int index = batches.readerIndex(); index < endIndex; index += RecordBatches.getSizeBytes(batches, index)) {
-            appendBatch(batches, index);
+            appendBatch(batches, index, true);
+        }
+    }
+
+    @Override
+    public void addLeaderBlock(SharedBlock block) {
+        flusher.addLeaderBlock(this, block);
+    }
+
+    @Override
+    public boolean expectsEncodedBlocks() {
+        return flushState.isCompressible() && flusher.expectsBypass(this);
+    }
+
+    @Override
+    public boolean isLeaderSegment(Segment segment) {
+        return segment.getEpoch() == ledEpoch
+                && ledEpoch == state.getLastEpoch()
+                && !segment.isTruncated()
+                && segment.equals(state.findSegment(segment.getStartOffset()));
+    }
+
+    @Override
+    public void notifyBlockEncoded(SharedBlock block) {
+        if (listener != null) {
+            listener.onBlockEncoded(block);
         }
     }
 
@@ -364,7 +400,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     /** Adds the batch that the ring holds at {@code position}; the ring holds nothing below {@code cachedPosition}. */
-    void applyBatch(long position, long cachedPosition) {
+    void applyBatch(long position, long cachedPosition, boolean isFollower) {
         ByteBuf buffer = ring.getBuffer();
         int index = ring.getIndex(position);
         if (state.getOpenSegment() == null) {
@@ -376,7 +412,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
             owner.addSegmentCount(1);
         }
         int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
-        flusher.addUnflushedBatch(this, sizeBytes);
+        flusher.addUnflushedBatch(this, position, sizeBytes, isFollower);
         tailIndex.addBatch(position, state.getEndOffset(), cachedPosition);
         state.addBatch(buffer, index, config.segmentFiles().indexIntervalBytes());
         if (!RecordBatches.isControlBatch(buffer, index)) {
@@ -449,7 +485,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         }
     }
 
-    private void appendBatch(ByteBuf source, int index) {
+    private void appendBatch(ByteBuf source, int index, boolean isFollower) {
         int sizeBytes = RecordBatches.getSizeBytes(source, index);
         if (sizeBytes > config.getMaxAppendBytes() || sizeBytes > RecordBatches.MAX_BATCH_BYTES) {
             throw new IllegalArgumentException("A batch of sizeBytes=%d exceeds the limit in partition=%s"
@@ -458,7 +494,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         long position = wal.appendBatch(
                 logId, state.getHighWatermark(), source, index, state.getEndOffset(), state.getLastEpoch());
         writtenHighWatermark = state.getHighWatermark();
-        applyBatch(position, wal.getCachedPosition());
+        applyBatch(position, wal.getCachedPosition(), isFollower);
         tailIndex.addUnsealedBytes(sizeBytes);
         markChanged();
     }
@@ -514,6 +550,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     private void cutTailIndex(long offset) {
+        ledEpoch = LogPosition.NO_EPOCH;
         flusher.flushLog(this);
         tailIndex.truncateAt(offset);
     }

@@ -151,6 +151,11 @@ final class Segment implements LocalSegment {
         submitted = summary.createView();
     }
 
+    /** Counts the first batches, whose totals are {@code prefixTotals}, as submitted. */
+    void markSubmitted(SegmentSummary prefixTotals) {
+        submitted = summary.createPrefixView(prefixTotals);
+    }
+
     void beginWrite() {
         pendingWriteCount++;
     }

@@ -1,21 +1,21 @@
 package io.tierlog.storage.log;
 
 import io.tierlog.common.Metrics;
+import io.tierlog.storage.SharedBlock;
 import io.tierlog.storage.StorageConfig;
 import io.tierlog.storage.segment.BlockIndex;
 import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.segment.SegmentSummary;
 import io.tierlog.storage.segment.SegmentWrite;
-import io.tierlog.storage.wal.TailRing;
 import io.tierlog.storage.wal.WalWriter;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Decides when cached batches are written to segment files, and orders all file changes of a shard. A log is flushed when
- * it has enough for a large write, when its oldest unflushed batch is too old, and when its segment closes. Under load,
+ * it has enough for a large write, when its oldest unflushed batch is too old, and when its segment closes; a follower's
+ * also when its leader's blocks arrive. Under load,
  * each WAL write is followed by flushes of about its size, so that no burst delays the next one. Owned by the shard's
  * event loop.
  */
@@ -27,7 +27,14 @@ final class SegmentFlusher {
     interface CachedLog {
         TailIndex getTailIndex();
 
+        FlushState getFlushState();
+
         Segment getLastSegment();
+
+        /** Returns whether {@code segment} is in the log, and has the last epoch, in which this replica has appended as the leader. */
+        boolean isLeaderSegment(Segment segment);
+
+        void notifyBlockEncoded(SharedBlock block);
 
         /** Records how much smaller than its batches the file of {@code segment} is, unless the segment has been removed. */
         void setSavedBytes(Segment segment, long savedBytes);
@@ -35,7 +42,8 @@ final class SegmentFlusher {
 
     private final StorageConfig config;
     private final DiskTaskRunner bypassRunner;
-    private final TailRing ring;
+    private final SegmentWriteFactory writeFactory;
+    private final FlushOrder order;
     private final SegmentFileWriter writer;
     private final FileTaskQueue tasks;
     private final Runnable onSpaceFreed;
@@ -43,14 +51,9 @@ final class SegmentFlusher {
     private final LongAdder bypassedBytes;
     private final LongAdder writeCount;
 
-    /** The logs with unflushed batches, in the order of their first ones. */
-    private final LinkedHashSet<CachedLog> unflushedLogs = new LinkedHashSet<>();
-
     /** The first WAL position of each write in {@link #tasks}, in submission order. */
     private final ArrayDeque<Long> pendingPositions = new ArrayDeque<>();
 
-    private long unflushedBytes;
-    private long flushBelowPosition;
     private int bypassWriteCount;
 
     /** The lowest position of the bypass writes in progress. */
@@ -60,14 +63,15 @@ final class SegmentFlusher {
 
     SegmentFlusher(
             StorageConfig config,
-            TailRing ring,
+            SegmentWriteFactory writeFactory,
             SegmentFileWriter writer,
             FileTaskQueue tasks,
             DiskTaskRunner bypassRunner,
             Metrics metrics,
             Runnable onSpaceFreed) {
         this.config = config;
-        this.ring = ring;
+        this.writeFactory = writeFactory;
+        this.order = new FlushOrder(config.getMaxUnflushedBytes());
         this.writer = writer;
         this.tasks = tasks;
         this.bypassRunner = bypassRunner;
@@ -95,8 +99,10 @@ final class SegmentFlusher {
     /** During recovery: records that the file of the open segment of {@code log} holds all its batches. */
     void markFlushed(CachedLog log) {
         recoverIndex(log.getLastSegment(), false);
-        takeUnflushedBytes(log, log.getLastSegment());
+        long firstPosition = log.getTailIndex().getFirstUnflushedPosition();
         log.getTailIndex().removeAllEntries();
+        order.removeBatches(log, firstPosition, log.getLastSegment().getUnsubmittedBytes());
+        log.getLastSegment().markAllSubmitted();
     }
 
     /** At the end of recovery: submits {@link SegmentFileWriter#recoverReusedFile} for the open {@code segment}. */
@@ -123,23 +129,42 @@ final class SegmentFlusher {
         }
     }
 
-    /** Called before a batch is added to the tail index of {@code log}. */
-    void addUnflushedBatch(CachedLog log, int sizeBytes) {
-        unflushedBytes += sizeBytes;
+    /** Called before the batch at {@code position} is added to the tail index of {@code log}. */
+    void addUnflushedBatch(CachedLog log, long position, int sizeBytes, boolean isFollower) {
+        order.addBatch(log, position, sizeBytes, isFollower);
+    }
+
+    /** Flushes the batches up to the end of {@code block}: at once, unless they will bypass the WAL. */
+    void addLeaderBlock(CachedLog log, SharedBlock block) {
         if (!log.getTailIndex().hasUnflushedBatches()) {
-            unflushedLogs.add(log);
+            return;
+        }
+        Segment segment = log.getLastSegment();
+        long endOffset = block.getEndOffset();
+        if (endOffset <= segment.getSubmittedSummary().getEndOffset()
+                || endOffset <= log.getFlushState().getLeaderBlocksEndOffset()
+                || endOffset > segment.getEndOffset()) {
+            return;
+        }
+        writeFactory.addLeaderBlock(log, block);
+        if (!isLargeWrite(log)) {
+            // Even if the block was refused, this aligns the next flush with the leader's next block.
+            submitWrite(log, segment, endOffset, false);
         }
     }
 
+    /** Returns whether a write that bypasses the WAL is in progress, or is expected at the next WAL write. */
+    boolean expectsBypass(CachedLog log) {
+        return log.getFlushState().isBypassing() || isLargeWrite(log);
+    }
+
     boolean hasUnflushedLogs() {
-        return !unflushedLogs.isEmpty();
+        return order.getFirstPosition() != Long.MAX_VALUE;
     }
 
     /** Returns the lowest WAL position of a batch whose write has not been submitted, or {@link Long#MAX_VALUE}. */
     long getFirstUnflushedPosition() {
-        return unflushedLogs.isEmpty()
-                ? Long.MAX_VALUE
-                : unflushedLogs.getFirst().getTailIndex().getFirstUnflushedPosition();
+        return order.getFirstPosition();
     }
 
     /** Returns the lowest WAL position of a batch that is not in its segment file yet, or {@link Long#MAX_VALUE}. */
@@ -156,17 +181,24 @@ final class SegmentFlusher {
      * unflushed bytes exceed their limit.
      */
     void flushBelow(long position) {
-        flushBelowPosition = Math.max(flushBelowPosition, position);
-        while (pendingPositions.size() < (isStarted ? MAX_BACKGROUND_WRITES : FileTaskQueue.MAX_REPLAY_WRITES)
-                && (getFirstUnflushedPosition() < flushBelowPosition
-                        || (isStarted && unflushedBytes > config.getMaxUnflushedBytes()))) {
-            flushLog(unflushedLogs.getFirst());
-        }
+        flushBelow(position, position);
+    }
+
+    /** Like {@link #flushBelow(long)}, with a position for each role. */
+    void flushBelow(long leaderPosition, long followerPosition) {
+        order.raiseDuePositions(leaderPosition, followerPosition);
+        flushDueLogs();
+    }
+
+    /** Like {@link #flushBelow(long)}, for the batches that are too far below the WAL's {@code sealedPosition}. */
+    void flushOldBatches(long sealedPosition) {
+        order.limitAge(sealedPosition);
+        flushDueLogs();
     }
 
     void flushLog(CachedLog log) {
         if (log.getTailIndex().hasUnflushedBatches()) {
-            submitWrite(log, log.getLastSegment(), false);
+            submitWrite(log, log.getLastSegment(), log.getLastSegment().getEndOffset(), false);
         }
     }
 
@@ -177,18 +209,15 @@ final class SegmentFlusher {
      * @return whether any batch bypasses the WAL; only then {@code onDurable} will run
      */
     boolean startWrites(List<? extends CachedLog> changedLogs, WalWriter wal, Runnable onDurable) {
+        // The followers of a leader wait for its blocks.
         for (CachedLog log : changedLogs) {
-            if (!log.getTailIndex().hasUnflushedBatches()) {
-                continue;
+            if (!log.getFlushState().isFollower()) {
+                startWrite(log, wal, onDurable);
             }
-            Segment segment = log.getLastSegment();
-            if (log.getTailIndex().getUnsealedBytes() < config.wal().bypassBytes() || segment.isTruncated()) {
-                if (segment.getUnsubmittedBytes() >= config.getFlushBytes()) {
-                    flushLog(log);
-                }
-            } else if (!segment.hasPendingWrites()) {
-                // With a write pending, the log is not flushed either, so that it can bypass the next frame.
-                startBypassWrite(log, segment, wal, onDurable);
+        }
+        for (CachedLog log : changedLogs) {
+            if (log.getFlushState().isFollower()) {
+                startWrite(log, wal, onDurable);
             }
         }
         return bypassWriteCount > 0;
@@ -196,16 +225,46 @@ final class SegmentFlusher {
 
     /** Writes the remaining batches and the footer of the open segment of {@code log}. */
     void flushLastBatches(CachedLog log) {
-        submitWrite(log, log.getLastSegment(), true);
+        submitWrite(log, log.getLastSegment(), log.getLastSegment().getEndOffset(), true);
     }
 
-    private void submitWrite(CachedLog log, Segment segment, boolean isLast) {
-        long[] positions = log.getTailIndex().takeUnflushedPositions();
-        SegmentWrite write = createWrite(log, segment, positions);
+    private void flushDueLogs() {
+        while (pendingPositions.size() < (isStarted ? MAX_BACKGROUND_WRITES : FileTaskQueue.MAX_REPLAY_WRITES)) {
+            CachedLog log = order.findDueLog();
+            if (log == null) {
+                return;
+            }
+            flushLog(log);
+        }
+    }
+
+    private boolean isLargeWrite(CachedLog log) {
+        return log.getTailIndex().getUnsealedBytes() >= config.wal().bypassBytes()
+                && !log.getLastSegment().isTruncated();
+    }
+
+    private void startWrite(CachedLog log, WalWriter wal, Runnable onDurable) {
+        if (!log.getTailIndex().hasUnflushedBatches()) {
+            return;
+        }
+        Segment segment = log.getLastSegment();
+        if (!isLargeWrite(log)) {
+            if (segment.getUnsubmittedBytes() >= config.getFlushBytes() * (log.getFlushState().isFollower() ? 2 : 1)) {
+                flushLog(log);
+            }
+        } else if (!segment.hasPendingWrites()) {
+            // With a write pending, the log is not flushed either, so that it can bypass the next frame.
+            startBypassWrite(log, segment, wal, onDurable);
+        }
+    }
+
+    private void submitWrite(CachedLog log, Segment segment, long endOffset, boolean isLast) {
+        TailIndex tailIndex = log.getTailIndex();
+        pendingPositions.add(tailIndex.hasUnflushedBatches() ? tailIndex.getFirstUnflushedPosition() : Long.MAX_VALUE);
+        SegmentWrite write = createWrite(log, segment, endOffset);
         SegmentSummary summary = segment.getSubmittedSummary();
         boolean isReplayed = !isStarted;
         BlockIndex incompleteIndex = isReplayed && segment.requestIndexRecovery() ? write.blocks() : null;
-        pendingPositions.add(positions.length == 0 ? Long.MAX_VALUE : positions[0]);
         tasks.submitWrite(
                 segment.getFile(),
                 () -> {
@@ -221,25 +280,27 @@ final class SegmentFlusher {
                 () -> {
                     completeWrite(log, segment, write);
                     pendingPositions.remove();
-                    flushBelow(flushBelowPosition);
+                    flushDueLogs();
                     onSpaceFreed.run();
                 });
     }
 
     private void startBypassWrite(CachedLog log, Segment segment, WalWriter wal, Runnable onDurable) {
         bypassedBytes.add(log.getTailIndex().getUnsealedBytes());
-        long[] positions = log.getTailIndex().takeUnflushedPositions();
+        long[] positions = log.getTailIndex().getUnflushedPositions();
         for (long position : positions) {
             if (position > wal.getSealedPosition()) {
                 wal.bypassBatch(position);
             }
         }
-        SegmentWrite write = createWrite(log, segment, positions);
+        SegmentWrite write = createWrite(log, segment, segment.getEndOffset());
+        log.getFlushState().setBypassing(true);
         tasks.pauseTasks();
         bypassWriteCount++;
         bypassPosition = Math.min(bypassPosition, positions[0]);
         bypassRunner.runOrStop(() -> writer.writeSyncedBatches(write), () -> {
             completeWrite(log, segment, write);
+            log.getFlushState().setBypassing(false);
             if (--bypassWriteCount == 0) {
                 bypassPosition = Long.MAX_VALUE;
                 onDurable.run();
@@ -248,36 +309,25 @@ final class SegmentFlusher {
         });
     }
 
-    private SegmentWrite createWrite(CachedLog log, Segment segment, long[] positions) {
-        SegmentSummary previous = segment.getSubmittedSummary();
-        long sizeBytes = takeUnflushedBytes(log, segment);
+    private SegmentWrite createWrite(CachedLog log, Segment segment, long endOffset) {
+        TailIndex tailIndex = log.getTailIndex();
+        long firstPosition = tailIndex.hasUnflushedBatches() ? tailIndex.getFirstUnflushedPosition() : -1;
+        SegmentWrite write = writeFactory.createWrite(log, segment, endOffset);
+        order.removeBatches(log, firstPosition, write.getSizeBytes());
+        tailIndex.limitUnsealedBytes(segment.getUnsubmittedBytes());
         segment.beginWrite();
-        writtenBytes.add(sizeBytes);
+        writtenBytes.add(write.getSizeBytes());
         writeCount.increment();
-        return new SegmentWrite(
-                segment.getFile(),
-                segment.getBlocks(),
-                previous.getSizeBytes(),
-                previous.getChecksum(),
-                sizeBytes,
-                ring.getBatches(positions));
+        return write;
     }
 
-    private static void completeWrite(CachedLog log, Segment segment, SegmentWrite write) {
+    private void completeWrite(CachedLog log, Segment segment, SegmentWrite write) {
         segment.endWrite();
+        writeFactory.releaseLeaderBlocks(write);
         BlockIndex blocks = write.blocks();
         if (blocks != null) {
-            long writtenBytes = Math.min(write.position() + write.sizeBytes(), segment.getSizeBytes());
+            long writtenBytes = Math.min(write.position() + write.getSizeBytes(), segment.getSizeBytes());
             log.setSavedBytes(segment, writtenBytes - blocks.getFileBytes());
         }
-    }
-
-    /** Counts all batches of {@code segment} as submitted, and returns the size of those that were not. */
-    private long takeUnflushedBytes(CachedLog log, Segment segment) {
-        long sizeBytes = segment.getUnsubmittedBytes();
-        segment.markAllSubmitted();
-        unflushedLogs.remove(log);
-        unflushedBytes -= sizeBytes;
-        return sizeBytes;
     }
 }

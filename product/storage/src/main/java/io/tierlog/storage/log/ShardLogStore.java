@@ -69,6 +69,9 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     /** The largest size that has been refused since the waiters last ran, or -1. */
     private int refusedBytes = -1;
 
+    /** The position below which the last timer has flushed the leaders. */
+    private long timedFlushPosition;
+
     private boolean isFlushScheduled;
     private boolean isStarted;
 
@@ -121,7 +124,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
         segmentWriter = new SegmentFileWriter(segmentIo, config.segmentFiles().maxOpenFiles());
         flusher = new SegmentFlusher(
                 config,
-                ring,
+                new SegmentWriteFactory(loop, ring, metrics),
                 segmentWriter,
                 fileTasks,
                 createRunner.apply(threads.bypassWorker()),
@@ -445,19 +448,20 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     }
 
     private void scheduleBackgroundWork() {
-        flusher.flushBelow(wal.getEndPosition() - config.getMaxUnflushedBytes() * 5 / 2);
+        flusher.flushOldBatches(wal.getSealedPosition());
         scheduleFlush();
         checkpointer.startIfDue();
     }
 
-    /** Flushes what is unflushed now after {@code flushDelay}. Under load, that has happened long before. */
+    /** Flushes what is unflushed now after {@code flushDelay}, and on followers after twice that. Under load, that has happened long before. */
     private void scheduleFlush() {
         if (!isFlushScheduled && flusher.hasUnflushedLogs()) {
             isFlushScheduled = true;
             long position = wal.getEndPosition();
             loop.schedule(config.segmentFiles().flushDelay(), () -> {
                 isFlushScheduled = false;
-                flusher.flushBelow(position);
+                flusher.flushBelow(position, timedFlushPosition);
+                timedFlushPosition = position;
                 scheduleFlush();
             });
         }

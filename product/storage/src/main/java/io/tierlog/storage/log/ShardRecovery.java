@@ -84,7 +84,7 @@ public final class ShardRecovery implements WalReader.Handler {
                     .formatted(log.getPartitionId(), baseOffset, epoch, log.getEndOffset(), log.getLastEpoch()));
         }
         log.advanceHighWatermark(highWatermark);
-        log.applyBatch(position, position - store.getRing().getCapacityBytes());
+        log.applyBatch(position, position - store.getRing().getCapacityBytes(), false);
     }
 
     @Override

@@ -75,16 +75,22 @@ final class TailIndex {
         return getPosition(entryCount - unflushedCount);
     }
 
-    /** Returns the positions of the unflushed batches, which count as flushed from now on. */
-    long[] takeUnflushedPositions() {
+    /** Returns the positions of the unflushed batches. */
+    long[] getUnflushedPositions() {
+        return copyUnflushedPositions(unflushedCount);
+    }
+
+    /** Returns the positions of the unflushed batches that start below {@code endOffset}, which count as flushed from now on. */
+    long[] takeUnflushedPositions(long endOffset) {
         int firstEntry = entryCount - unflushedCount;
-        long[] positions = new long[unflushedCount];
-        for (int index = 0; index < positions.length; index++) {
-            positions[index] = getPosition(firstEntry + index);
-        }
-        unflushedCount = 0;
-        unsealedBytes = 0;
+        long[] positions = copyUnflushedPositions(Math.max(0, findEntry(endOffset - 1) + 1 - firstEntry));
+        unflushedCount -= positions.length;
         return positions;
+    }
+
+    /** Called after a flush that has left {@code unflushedBytes}. */
+    void limitUnsealedBytes(long unflushedBytes) {
+        unsealedBytes = Math.min(unsealedBytes, unflushedBytes);
     }
 
     void removeAllEntries() {
@@ -104,6 +110,14 @@ final class TailIndex {
             entries = NO_ENTRIES;
             entryCount = 0;
         }
+    }
+
+    private long[] copyUnflushedPositions(int count) {
+        long[] positions = new long[count];
+        for (int index = 0; index < count; index++) {
+            positions[index] = getPosition(entryCount - unflushedCount + index);
+        }
+        return positions;
     }
 
     private void dropEntries(long cachedPosition, int minimumCapacity) {

@@ -1,6 +1,7 @@
 package io.tierlog.storage.segment;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.BatchBlock;
 import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
@@ -21,6 +22,9 @@ final class BlockWriter implements ByteRanges {
     /** The start of the next block. */
     private long batchPosition;
 
+    /** The size from which the next block takes no further batch. */
+    private long blockBytes;
+
     private long checksum;
     private long filePosition;
     private int lastBlockId;
@@ -40,18 +44,13 @@ final class BlockWriter implements ByteRanges {
     /** Passes the bytes that continue the file to {@code output}. */
     @Override
     public void visitRanges(Visitor output) throws IOException {
-        ByteBuf batches = io.allocator().buffer((int) Math.min(write.sizeBytes(), io.getMaxBlockBytes()));
-        try {
-            write.batches().visitRanges((source, index, length) -> {
-                if (batches.readableBytes() + length > io.getMaxBlockBytes()
-                        || batches.readableBytes() >= computeBlockBytes()) {
-                    writeBatches(batches, output);
-                }
-                batches.writeBytes(source.slice(index, length));
-            });
-            writeBatches(batches, output);
-        } finally {
-            batches.release();
+        for (SegmentWrite.Run run : write.runs()) {
+            BatchBlock leaderBlock = run.leaderBlock();
+            if (leaderBlock != null && BlockMatcher.matchesRun(leaderBlock, run, checksum)) {
+                writeBlock(leaderBlock, output);
+            } else if (run.sizeBytes() > 0) {
+                encodeRun(run, output);
+            }
         }
     }
 
@@ -65,10 +64,30 @@ final class BlockWriter implements ByteRanges {
         writtenBlocks.forEach(written -> written.header().addToIndex(blocks, written.block(), io));
     }
 
-    /** Divides the rest of the write evenly, because a short last block would compress worse. */
-    private long computeBlockBytes() {
-        long remainingBytes = write.position() + write.sizeBytes() - batchPosition;
-        return Math.ceilDiv(remainingBytes, Math.ceilDiv(remainingBytes, io.getMaxBlockBytes()));
+    private void encodeRun(SegmentWrite.Run run, Visitor output) throws IOException {
+        long endPosition = batchPosition + run.sizeBytes();
+        ByteBuf batches = io.allocator().buffer(0);
+        try {
+            run.batches().visitRanges((source, index, length) -> {
+                if (batches.readableBytes() + length > io.getMaxBlockBytes() || batches.readableBytes() >= blockBytes) {
+                    writeBatches(batches, output);
+                }
+                if (!batches.isReadable()) {
+                    // The rest of the run is divided evenly, because a short last block would compress worse.
+                    long remainingBytes = endPosition - batchPosition;
+                    blockBytes = Math.ceilDiv(remainingBytes, Math.ceilDiv(remainingBytes, io.getMaxBlockBytes()));
+                    if (length >= Math.min(blockBytes, io.getMaxBlockBytes() / 2)) {
+                        writeBatches(Unpooled.wrappedBuffer(source.slice(index, length)), output);
+                        return;
+                    }
+                    batches.ensureWritable((int) Math.min(remainingBytes, io.getMaxBlockBytes()));
+                }
+                batches.writeBytes(source.slice(index, length));
+            });
+            writeBatches(batches, output);
+        } finally {
+            batches.release();
+        }
     }
 
     private void writeBatches(ByteBuf batches, Visitor output) throws IOException {
@@ -81,6 +100,7 @@ final class BlockWriter implements ByteRanges {
         } else {
             BatchBlock block = write.file().getEncoder(io).encodeBlock(batches, checksum);
             try {
+                write.listener().onBlockEncoded(RecordBatches.getBaseOffset(batches, batches.readerIndex()), block);
                 writeBlock(block, output);
             } finally {
                 block.stored().release();
@@ -99,6 +119,7 @@ final class BlockWriter implements ByteRanges {
                 .visitRanges(output);
         ByteRanges.wrapBuffer(block.stored().nioBuffer()).visitRanges(output);
         writtenBlocks.add(new WrittenBlock(header, block));
+        io.storedBytes().add(header.getBlockBytes());
         lastBlockId = header.blockId();
         filePosition += header.getBlockBytes();
         batchPosition += block.sizeBytes();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param blocks null in version 1
  */
 record FileFooter(SegmentSummary summary, @Nullable BlockIndex blocks) {
-    private static final BlobFormat PLAIN_FORMAT = new BlobFormat("segment footer", 0x544C5346, 1);
+    private static final int PLAIN_VERSION = 1;
     private static final BlobFormat FORMAT = new BlobFormat("segment footer", 0x544C5346, 2);
     private static final int MAX_FOOTER_BYTES = 64 * 1024 * 1024;
 
@@ -26,7 +26,7 @@ record FileFooter(SegmentSummary summary, @Nullable BlockIndex blocks) {
             throws IOException {
         byte[] encoded = readBytes(io, openFile, batchBytes, openFile.getSize());
         return new FileFooter(
-                Decoder.decodeBlob(PLAIN_FORMAT, encoded, file.getPath(), SegmentSummary::readFrom), null);
+                Decoder.decodeBlob(FORMAT.withVersion(PLAIN_VERSION), encoded, file.getPath(), SegmentSummary::readFrom), null);
     }
 
     static FileFooter readFooter(SegmentIo io, SegmentFile file, DiskFile openFile) throws IOException {
@@ -46,7 +46,7 @@ record FileFooter(SegmentSummary summary, @Nullable BlockIndex blocks) {
         ByteBuf output = Unpooled.buffer();
         if (blocks == null) {
             summary.writeTo(output);
-            return ByteBuffer.wrap(PLAIN_FORMAT.encode(ByteBufUtil.getBytes(output)));
+            return ByteBuffer.wrap(FORMAT.withVersion(PLAIN_VERSION).encode(ByteBufUtil.getBytes(output)));
         }
         summary.writeTo(output.writeLong(file.computeSalt()));
         blocks.writeTo(output);

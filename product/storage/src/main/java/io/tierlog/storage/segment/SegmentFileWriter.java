@@ -196,13 +196,13 @@ public final class SegmentFileWriter implements Closeable {
         SegmentFile file = write.file();
         BlockIndex blocks = write.blocks();
         if (blocks == null) {
-            appendBytes(appender, file, write.position(), write.batches(), isReplayed, write::sizeBytes);
+            appendBytes(appender, file, write.position(), write::visitBatches, isReplayed, write::getSizeBytes);
             return () -> {};
         }
         long position = blocks.getFileBytes();
         BlockWriter blockWriter = new BlockWriter(
                 io, write, blocks, isReplayed ? new BlockReader(io, file, appender.getFile(), blocks) : null);
-        if (write.sizeBytes() > 0) {
+        if (write.getSizeBytes() > 0) {
             appendBytes(appender, file, position, blockWriter, false, () -> blockWriter.getFilePosition() - position);
         }
         return blockWriter::updateIndex;

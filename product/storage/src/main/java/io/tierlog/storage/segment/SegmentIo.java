@@ -24,7 +24,8 @@ public record SegmentIo(
         FooterCache footers,
         ZstdCodec codec,
         AtomicInteger blockIds,
-        LongAdder readBytes) {
+        LongAdder readBytes,
+        LongAdder storedBytes) {
     public static SegmentIo create(NodeEnvironment environment, StorageConfig config, SpareFiles spareFiles) {
         return new SegmentIo(
                 environment.disk(),
@@ -35,7 +36,8 @@ public record SegmentIo(
                 new FooterCache(),
                 new ZstdCodec(environment.allocator()),
                 new AtomicInteger(environment.random().nextInt()),
-                environment.metrics().createCounter("segment_read_bytes_total", "Bytes read from local segment files"));
+                environment.metrics().createCounter("segment_read_bytes_total", "Bytes read from local segment files"),
+                environment.metrics().createCounter("segment_stored_bytes_total", "Bytes of blocks written to segment files"));
     }
 
     /** Returns the most batch bytes of a block with more than one batch. */

@@ -47,7 +47,7 @@ public final class SegmentReplacement {
             if (blocks == null) {
                 writeBytes(appender, ByteRanges.wrapBuffer(batches.nioBuffer()));
             } else {
-                SegmentWrite write = new SegmentWrite(
+                SegmentWrite write = SegmentWrite.createUnshared(
                         file,
                         blocks,
                         received.getSizeBytes(),

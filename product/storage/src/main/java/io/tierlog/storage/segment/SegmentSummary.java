@@ -88,6 +88,17 @@ public final class SegmentSummary {
         return view;
     }
 
+    /** Returns a {@linkplain #createView view} of the first batches, whose totals are {@code prefixTotals}. */
+    public SegmentSummary createPrefixView(SegmentSummary prefixTotals) {
+        SegmentSummary view = prefixTotals.copyTotals();
+        view.entries = entries;
+        view.lastEntry = lastEntry;
+        while (view.lastEntry > 0 && getEntryPosition(view.lastEntry) >= view.sizeBytes) {
+            view.lastEntry--;
+        }
+        return view;
+    }
+
     /** Returns the same totals with an index of only entry 0, which is valid but makes look-ups scan. */
     public SegmentSummary copyTotals() {
         SegmentSummary copy = new SegmentSummary(startOffset, epoch);

@@ -1,5 +1,7 @@
 package io.tierlog.systemtests.durability;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -29,6 +31,7 @@ final class SystemCallTrace {
     private static final Pattern STRING = Pattern.compile("\"([^\"]*)\"");
     private static final Set<String> SYNC_CALLS = Set.of("fsync", "fdatasync");
     private static final int O_DSYNC = 0x1000;
+    private static final String ZSTD_MAGIC = decodeHex("\\x28\\xb5\\x2f\\xfd");
 
     record Descriptor(int number, String path) {}
 
@@ -37,6 +40,20 @@ final class SystemCallTrace {
         boolean hasWritten(String bytes) {
             int index = data.indexOf(bytes);
             return index >= 0 && index + bytes.length() <= result;
+        }
+
+        /** Returns whether the call has written {@code bytes}, or a whole zstd frame that contains them. */
+        boolean hasStored(String bytes) {
+            if (hasWritten(bytes)) {
+                return true;
+            }
+            String written = data.substring(0, Math.clamp(result, 0, data.length()));
+            for (int index = written.indexOf(ZSTD_MAGIC); index >= 0; index = written.indexOf(ZSTD_MAGIC, index + 1)) {
+                if (decompressFrame(written.substring(index)).contains(bytes)) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 
@@ -101,7 +118,7 @@ final class SystemCallTrace {
     /** Returns the line at which {@code bytes} first are on stable storage in a file under {@code directory}. */
     OptionalInt findCompletedSync(String bytes, Path directory) {
         return calls.stream()
-                .filter(call -> Path.of(call.descriptor().path()).startsWith(directory) && call.hasWritten(bytes))
+                .filter(call -> Path.of(call.descriptor().path()).startsWith(directory) && call.hasStored(bytes))
                 .flatMap(write -> synchronousDescriptors.contains(write.descriptor())
                         ? Stream.of(write)
                         : calls.stream().filter(call -> isSyncAfter(call, write)))
@@ -126,6 +143,16 @@ final class SystemCallTrace {
                     call.entryIndex(),
                     exitIndex,
                     Long.parseLong(result.group(1))));
+        }
+    }
+
+    /** Returns the contents of the zstd frame at the start of {@code data}, or nothing if it is incomplete. */
+    private static String decompressFrame(String data) {
+        try {
+            return new String(
+                    Zstd.decompressFrame(data.getBytes(StandardCharsets.ISO_8859_1)), StandardCharsets.ISO_8859_1);
+        } catch (ZstdException _) {
+            return "";
         }
     }
 

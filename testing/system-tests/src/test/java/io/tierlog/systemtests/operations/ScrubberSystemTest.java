@@ -7,6 +7,7 @@ import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.SegmentFiles;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.tiering.OffsetLocation;
@@ -83,11 +84,13 @@ class ScrubberSystemTest {
         cluster.startNodes(follower);
         clients.waitForFullIsr(PARTITION.topic());
         Path file = Path.of(locateOffset(clients, follower, 0).localFile().path());
-        byte[] expectedContent = Files.readAllBytes(file);
+        byte[] expectedBatches = SegmentFiles.readBatches(file);
+        assertThat(expectedBatches).isNotEmpty();
 
         invertByte(file, 1000);
 
-        Conditions.waitUntil("the file is repaired", () -> Arrays.equals(Files.readAllBytes(file), expectedContent));
+        // A repair may cut the blocks differently.
+        Conditions.waitUntil("the file is repaired", () -> Arrays.equals(SegmentFiles.readBatches(file), expectedBatches));
         assertThat(Monitoring.getMetric(cluster, follower, "tierlog_segments_damaged_total"))
                 .isEqualTo(1);
     }
