@@ -43,6 +43,8 @@ public final class SeedRun {
         this.selection = selection;
         this.incident = selection.chooseIncident(seed);
         this.cluster = new SimulatedCluster(seed, seed % 3 == 0 || incident == Incident.ISOLATED_REPLICAS ? 5 : 3);
+        // Only followers in the leader's rack get the blocks of small writes.
+        cluster.getBrokers().forEach(broker -> broker.setRackCount(seed % 7 < 3 ? 1 : 3));
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.checker = new InvariantChecker(cluster);

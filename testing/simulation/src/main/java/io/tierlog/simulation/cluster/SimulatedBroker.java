@@ -33,6 +33,7 @@ public final class SimulatedBroker {
     private Duration producerExpiration = Duration.ofDays(7);
     private @Nullable Broker broker;
     private @Nullable GroupCoordinator coordinator;
+    private int rackCount = 3;
     private int shardCount;
     private boolean hasInaccessiblePaths;
     private boolean mayBeUnregistered;
@@ -57,7 +58,12 @@ public final class SimulatedBroker {
     }
 
     public String getRack() {
-        return "rack-" + brokerId % 3;
+        return "rack-" + brokerId % rackCount;
+    }
+
+    /** Called before the first start. */
+    public void setRackCount(int rackCount) {
+        this.rackCount = rackCount;
     }
 
     /** Sets {@code local.capacity.bytes} for the following starts. */
