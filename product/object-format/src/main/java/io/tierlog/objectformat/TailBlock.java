@@ -39,20 +39,34 @@ public record TailBlock(
         ByteBuf compressed = codec.compressBlock(batches);
         ByteBuf stored = compressed == null ? batches.retain() : compressed;
         try {
-            ByteBuf encoded = allocator
-                    .buffer(HEADER_BYTES + stored.readableBytes())
-                    .writeLong(startOffset)
-                    .writeInt(end.epoch())
-                    .writeBoolean(startsSegment)
-                    .writeInt(stored.readableBytes())
-                    .writeInt(batches.readableBytes())
-                    .writeBoolean(compressed != null)
-                    .writeInt(Checksums.computeCrc32c(stored.nioBuffer()))
-                    .writeBytes(stored, stored.readerIndex(), stored.readableBytes());
-            return new TailBlock(partitionId, leaderEpoch, startOffset, end, batches.readableBytes(), encoded);
+            return wrapStoredBytes(
+                    allocator, partitionId, leaderEpoch, startOffset, end, startsSegment, batches.readableBytes(), stored);
         } finally {
             stored.release();
         }
+    }
+
+    /** Copies {@code stored}, which is one zstd frame if it is smaller than {@code sizeBytes}, and otherwise the batches. */
+    public static TailBlock wrapStoredBytes(
+            ByteBufAllocator allocator,
+            PartitionId partitionId,
+            int leaderEpoch,
+            long startOffset,
+            LogPosition end,
+            boolean startsSegment,
+            int sizeBytes,
+            ByteBuf stored) {
+        ByteBuf encoded = allocator
+                .buffer(HEADER_BYTES + stored.readableBytes())
+                .writeLong(startOffset)
+                .writeInt(end.epoch())
+                .writeBoolean(startsSegment)
+                .writeInt(stored.readableBytes())
+                .writeInt(sizeBytes)
+                .writeBoolean(stored.readableBytes() < sizeBytes)
+                .writeInt(Checksums.computeCrc32c(stored.nioBuffer()))
+                .writeBytes(stored, stored.readerIndex(), stored.readableBytes());
+        return new TailBlock(partitionId, leaderEpoch, startOffset, end, sizeBytes, encoded);
     }
 
     /** Reads one block of at most {@code maxSizeBytes} uncompressed bytes from {@code input}, a part of the object {@code key}. */

@@ -94,6 +94,13 @@ public interface LocalLog {
      */
     boolean expectsEncodedBlocks();
 
+    /**
+     * Returns, at most once, the compressed block of a recent large write of the leader that starts at {@code offset} and ends at or
+     * below {@code limitOffset}; otherwise null.
+     */
+    @Nullable
+    SharedBlock takeEncodedBlock(long offset, long limitOffset);
+
     /** Closes the open segment, if there is one. The next batch starts a new segment, so none is ever empty. */
     void closeSegment();
 

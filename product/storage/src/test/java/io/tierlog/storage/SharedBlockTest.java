@@ -68,6 +68,18 @@ class SharedBlockTest implements LocalLog.Listener {
     }
 
     @Test
+    void returnsTheBlockOfALargeWriteOnceAndNeverAfterATruncation() {
+        leader.appendSynced(3, LARGE_VALUE_BYTES);
+
+        assertThat(leader.log.takeEncodedBlock(0, 0)).isNull();
+        assertThat(leader.log.takeEncodedBlock(0, 1)).isSameAs(blocks.getFirst());
+        assertThat(leader.log.takeEncodedBlock(0, 1)).isNull();
+        leader.simulation.await(leader.log.truncate(new LogPosition(1, 2)));
+        leader.appendSynced(1, 100);
+        assertThat(leader.log.takeEncodedBlock(2, 3)).isNull();
+    }
+
+    @Test
     void expectsNoBlocksAfterAnIncompressibleWrite() {
         SplittableRandom random = new SplittableRandom(1);
         leader.appendSynced(TestBatches.createIncompressibleBatch(random, LARGE_VALUE_BYTES));

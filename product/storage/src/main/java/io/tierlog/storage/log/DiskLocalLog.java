@@ -217,6 +217,12 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     @Override
+    public @Nullable SharedBlock takeEncodedBlock(long offset, long limitOffset) {
+        Segment segment = state.findSegment(offset);
+        return segment == null ? null : flusher.getRecentBlocks().takeBlock(segment, offset, limitOffset);
+    }
+
+    @Override
     public boolean isLeaderSegment(Segment segment) {
         return segment.getEpoch() == ledEpoch
                 && ledEpoch == state.getLastEpoch()

@@ -158,6 +158,10 @@ final class SegmentFlusher {
         return log.getFlushState().isBypassing() || isLargeWrite(log);
     }
 
+    RecentBlocks getRecentBlocks() {
+        return writeFactory.getRecentBlocks();
+    }
+
     boolean hasUnflushedLogs() {
         return order.getFirstPosition() != Long.MAX_VALUE;
     }
@@ -293,8 +297,8 @@ final class SegmentFlusher {
                 wal.bypassBatch(position);
             }
         }
-        SegmentWrite write = createWrite(log, segment, segment.getEndOffset());
         log.getFlushState().setBypassing(true);
+        SegmentWrite write = createWrite(log, segment, segment.getEndOffset());
         tasks.pauseTasks();
         bypassWriteCount++;
         bypassPosition = Math.min(bypassPosition, positions[0]);

@@ -19,17 +19,19 @@ import org.jspecify.annotations.Nullable;
  * costs only its compression. Owned by the shard's event loop.
  */
 final class SegmentWriteFactory {
-    /** Limits the heap for the leaders' blocks to this fraction of the tail cache. */
+    /** Limits the heap for the received blocks, and that for the recent ones, to this fraction of the tail cache. */
     private static final int LEADER_BLOCKS_DIVISOR = 8;
 
     private final EventLoop loop;
     private final TailRing ring;
+    private final RecentBlocks recentBlocks;
     private final LongAdder encodedBytes;
     private long leaderBlockBytes;
 
     SegmentWriteFactory(EventLoop loop, TailRing ring, Metrics metrics) {
         this.loop = loop;
         this.ring = ring;
+        recentBlocks = new RecentBlocks(ring.getCapacityBytes() / LEADER_BLOCKS_DIVISOR);
         encodedBytes = metrics.createCounter(
                 "segment_compressed_bytes_total", "Bytes of batches that this broker compressed for segment files");
     }
@@ -79,6 +81,10 @@ final class SegmentWriteFactory {
                 createListener(log, segment));
     }
 
+    RecentBlocks getRecentBlocks() {
+        return recentBlocks;
+    }
+
     /** Called when {@code write} has completed. */
     void releaseLeaderBlocks(SegmentWrite write) {
         for (SegmentWrite.Run run : write.runs()) {
@@ -103,6 +109,7 @@ final class SegmentWriteFactory {
 
     private SegmentWrite.Listener createListener(CachedLog log, Segment segment) {
         boolean sharesBlocks = log.isLeaderSegment(segment);
+        boolean isLargeWrite = log.getFlushState().isBypassing();
         return (startOffset, block) -> {
             encodedBytes.add(block.isCompressed() ? block.sizeBytes() : 0);
             if (sharesBlocks) {
@@ -110,6 +117,9 @@ final class SegmentWriteFactory {
                 loop.execute(() -> {
                     log.getFlushState().setCompressible(shared != null);
                     if (shared != null && log.isLeaderSegment(segment)) {
+                        if (isLargeWrite) {
+                            recentBlocks.addBlock(segment, shared);
+                        }
                         log.notifyBlockEncoded(shared);
                     }
                 });

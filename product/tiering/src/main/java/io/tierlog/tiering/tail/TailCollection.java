@@ -1,11 +1,13 @@
 package io.tierlog.tiering.tail;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.objectformat.TailBlock;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.SegmentSizes;
+import io.tierlog.storage.SharedBlock;
 import io.tierlog.storage.TailRange;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One pass over the cursors of a shard. The shard's event loop only copies batches, in short tasks; workers compress them. */
 final class TailCollection {
@@ -58,7 +61,7 @@ final class TailCollection {
     }
 
     private void copyNextRanges() {
-        List<CopiedRange> ranges = new ArrayList<>();
+        List<Supplier<CollectedBlock>> ranges = new ArrayList<>();
         long taskEndBytes = Math.max(0, remainingBytes - (long) BLOCKS_PER_TASK * resources.blockBytes());
         while (remainingBytes > taskEndBytes && !queue.isEmpty()) {
             TailCursor cursor = queue.removeFirst();
@@ -69,7 +72,7 @@ final class TailCollection {
         if (!ranges.isEmpty()) {
             encodings.add(resources
                     .encoder()
-                    .submit(() -> ranges.stream().map(this::encodeRange).toList()));
+                    .submit(() -> ranges.stream().map(Supplier::get).toList()));
         }
         if (remainingBytes > 0 && !queue.isEmpty()) {
             // Unlike a queued task, a timer runs only after the next poll of the sockets.
@@ -87,7 +90,7 @@ final class TailCollection {
                 result::completeExceptionally);
     }
 
-    private void copyRange(TailCursor cursor, List<CopiedRange> ranges) {
+    private void copyRange(TailCursor cursor, List<Supplier<CollectedBlock>> ranges) {
         LocalLog log = cursor.getLog();
         long offset = cursor.getCollectedEndOffset();
         LocalSegment segment = log.findSegment(offset);
@@ -95,15 +98,20 @@ final class TailCollection {
             // After a restore, the remote chain ends below the log until the evicted segments are attached.
             return;
         }
+        boolean startsSegment = offset == segment.getStartOffset();
+        SharedBlock block = log.takeEncodedBlock(offset, log.getHighWatermark());
+        if (block != null) {
+            int epoch = segment.getEpoch();
+            ranges.add(() -> wrapBlock(cursor, startsSegment, epoch, block));
+            advanceCursor(cursor, block.getEndOffset(), block.block().sizeBytes());
+            return;
+        }
         TailRange range = log.findTailRange(offset, log.getHighWatermark(), resources.blockBytes());
         if (range != null) {
             ByteBuf batches = resources.allocator().buffer(range.getSizeBytes());
             range.copyTo(batches);
-            ranges.add(new CopiedRange(cursor, offset == segment.getStartOffset(), batches));
-            cursor.markCollected(range.getEndOffset());
-            remainingBytes -= batches.readableBytes();
-            visitListener.accept(cursor);
-            queue.addLast(cursor);
+            ranges.add(() -> encodeRange(new CopiedRange(cursor, startsSegment, batches)));
+            advanceCursor(cursor, range.getEndOffset(), batches.readableBytes());
             return;
         }
         long backlogBytes = SegmentSizes.estimateBytesFrom(log, offset)
@@ -118,6 +126,13 @@ final class TailCollection {
             visitListener.accept(cursor);
             readRange(cursor, segment, offset, readBytes);
         }
+    }
+
+    private void advanceCursor(TailCursor cursor, long endOffset, int sizeBytes) {
+        cursor.markCollected(endOffset);
+        remainingBytes -= sizeBytes;
+        visitListener.accept(cursor);
+        queue.addLast(cursor);
     }
 
     private void readRange(TailCursor cursor, LocalSegment segment, long offset, int maxBytes) {
@@ -149,6 +164,20 @@ final class TailCollection {
                         encoding.completeExceptionally(error);
                     }
                 });
+    }
+
+    private CollectedBlock wrapBlock(TailCursor cursor, boolean startsSegment, int epoch, SharedBlock shared) {
+        return new CollectedBlock(
+                cursor,
+                TailBlock.wrapStoredBytes(
+                        resources.allocator(),
+                        cursor.getLog().getPartitionId(),
+                        cursor.getLeaderEpoch(),
+                        shared.startOffset(),
+                        new LogPosition(epoch, shared.getEndOffset()),
+                        startsSegment,
+                        shared.block().sizeBytes(),
+                        shared.block().stored()));
     }
 
     private CollectedBlock encodeRange(CopiedRange range) {
