@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.format.ZstdCodec;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -45,6 +47,7 @@ public final class WalWriter {
     private final ByteBuf buffer;
     private final WalFiles files;
     private final FrameCompactor compactor;
+    private final CompressedFrames compressedFrames;
     private final long salt;
     private final Listener listener;
     private final LongAdder writeCount;
@@ -88,8 +91,10 @@ public final class WalWriter {
         this.ring = ring;
         this.buffer = ring.getBuffer();
         this.files = files;
-        this.compactor =
-                new FrameCompactor(ring, files, salt, environment.disk().allocateAlignedBuffer(stagingBytes));
+        ByteBuffer staging = environment.disk().allocateAlignedBuffer(stagingBytes);
+        this.compactor = new FrameCompactor(ring, files, salt, staging);
+        this.compressedFrames = new CompressedFrames(
+                ring, files, new ZstdCodec(environment.allocator()), environment.clock(), staging);
         this.salt = salt;
         this.listener = listener;
         Metrics metrics = environment.metrics();
@@ -268,8 +273,7 @@ public final class WalWriter {
             if (isCompacted) {
                 compactor.writeFrame(frame.startPosition(), frame.endPosition(), frame.filePosition());
             } else {
-                files.writeRange(
-                        ring, frame.startPosition(), WalFormat.alignToBlock(frame.endPosition()), frame.filePosition());
+                compressedFrames.writeFrame(frame.startPosition(), frame.endPosition(), frame.filePosition());
             }
         } catch (IOException e) {
             environment
