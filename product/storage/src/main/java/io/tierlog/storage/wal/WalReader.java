@@ -2,11 +2,9 @@ package io.tierlog.storage.wal;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.DamageClassifier;
 import io.tierlog.common.format.RecordBatches;
-import io.tierlog.common.format.ZstdCodec;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
 import java.io.IOException;
@@ -46,7 +44,6 @@ public final class WalReader {
     private final ByteBuffer scratch;
     private final Handler handler;
     private final ByteBuf change = Unpooled.buffer();
-    private final ZstdCodec codec = new ZstdCodec(new UnpooledByteBufAllocator(false));
     private long framePosition;
     private long loadedPosition;
     private long overwrittenPosition;
@@ -97,8 +94,7 @@ public final class WalReader {
             throw new CorruptDataException("frameLength=%d exceeds the tail cache".formatted(length));
         }
         loadUpTo(framePosition + length);
-        return CompressedFrames.expandFrame(ring, codec, framePosition, length)
-                && isBodyIntact(framePosition + length, WalFormat.getBodyChecksum(buffer, index));
+        return isBodyIntact(framePosition + length, WalFormat.getBodyChecksum(buffer, index));
     }
 
     private boolean isBodyIntact(long endPosition, long expectedChecksum) {

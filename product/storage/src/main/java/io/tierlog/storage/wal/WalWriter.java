@@ -4,12 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.RecordBatches;
-import io.tierlog.common.format.ZstdCodec;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -47,7 +45,6 @@ public final class WalWriter {
     private final ByteBuf buffer;
     private final WalFiles files;
     private final FrameCompactor compactor;
-    private final CompressedFrames compressedFrames;
     private final long salt;
     private final Listener listener;
     private final LongAdder writeCount;
@@ -91,10 +88,8 @@ public final class WalWriter {
         this.ring = ring;
         this.buffer = ring.getBuffer();
         this.files = files;
-        ByteBuffer staging = environment.disk().allocateAlignedBuffer(stagingBytes);
-        this.compactor = new FrameCompactor(ring, files, salt, staging);
-        this.compressedFrames = new CompressedFrames(
-                ring, files, new ZstdCodec(environment.allocator()), environment.clock(), staging);
+        this.compactor =
+                new FrameCompactor(ring, files, salt, environment.disk().allocateAlignedBuffer(stagingBytes));
         this.salt = salt;
         this.listener = listener;
         Metrics metrics = environment.metrics();
@@ -273,7 +268,8 @@ public final class WalWriter {
             if (isCompacted) {
                 compactor.writeFrame(frame.startPosition(), frame.endPosition(), frame.filePosition());
             } else {
-                compressedFrames.writeFrame(frame.startPosition(), frame.endPosition(), frame.filePosition());
+                files.writeRange(
+                        ring, frame.startPosition(), WalFormat.alignToBlock(frame.endPosition()), frame.filePosition());
             }
         } catch (IOException e) {
             environment
