@@ -40,7 +40,14 @@ public record TailBlock(
         ByteBuf stored = compressed == null ? batches.retain() : compressed;
         try {
             return wrapStoredBytes(
-                    allocator, partitionId, leaderEpoch, startOffset, end, startsSegment, batches.readableBytes(), stored);
+                    allocator,
+                    partitionId,
+                    leaderEpoch,
+                    startOffset,
+                    end,
+                    startsSegment,
+                    batches.readableBytes(),
+                    stored);
         } finally {
             stored.release();
         }

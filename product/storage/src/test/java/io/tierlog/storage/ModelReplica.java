@@ -166,7 +166,8 @@ final class ModelReplica implements LocalLog.Listener {
             return;
         }
         List<ModelLog.Batch> expected = getModel().getBatches().stream()
-                .filter(batch -> batch.baseOffset() >= shared.startOffset() && batch.baseOffset() < shared.getEndOffset())
+                .filter(batch ->
+                        batch.baseOffset() >= shared.startOffset() && batch.baseOffset() < shared.getEndOffset())
                 .toList();
         ByteBuf actual = assertDoesNotThrow(() -> shared.block().decodeBatches(CODEC));
         assertThat(actual).isEqualTo(ModelLog.concatenateBatches(expected));

@@ -260,7 +260,9 @@ final class FollowerStream implements ConnectionHandler {
         PartitionFollower follower = followers.get(received.readInt());
         switch (type) {
             case PullProtocol.BATCHES, PullProtocol.BLOCK -> {
-                if (!(type == PullProtocol.BLOCK ? handleBlock(received, follower) : handleBatches(received, follower))) {
+                if (!(type == PullProtocol.BLOCK
+                        ? handleBlock(received, follower)
+                        : handleBatches(received, follower))) {
                     received.readerIndex(messageIndex);
                     return false;
                 }

@@ -295,7 +295,10 @@ final class Subscription implements FollowerLink {
         int sizeBytes = range.getSizeBytes();
         ByteBuf frame = stream.getFrame().ensureWritable(sizeBytes + 10);
         int headerIndex = frame.writerIndex();
-        frame.writeByte(PullProtocol.BATCHES).writeInt(handle).writeBoolean(false).writeInt(sizeBytes);
+        frame.writeByte(PullProtocol.BATCHES)
+                .writeInt(handle)
+                .writeBoolean(false)
+                .writeInt(sizeBytes);
         range.copyTo(frame);
         frame.setBoolean(headerIndex + 5, isSegmentStart(sentOffset));
         advanceCursor(endOffset);

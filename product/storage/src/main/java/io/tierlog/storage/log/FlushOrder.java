@@ -33,9 +33,11 @@ final class FlushOrder {
         /** The limit of the bytes staggers the logs, which the limit of the age alone would flush all at once. */
         boolean isDue() {
             double appendShare = (double) recentBytes / Math.max(1, leaders.recentBytes + followers.recentBytes);
-            boolean exceedsTotal = sealedPosition > 0 && leaders.unflushedBytes + followers.unflushedBytes > maxTotalBytes;
+            boolean exceedsTotal =
+                    sealedPosition > 0 && leaders.unflushedBytes + followers.unflushedBytes > maxTotalBytes;
             return getFirstPosition() < duePosition
-                    || ((getFirstPosition() < sealedPosition || exceedsTotal) && unflushedBytes > appendShare * maxUnflushedBytes);
+                    || ((getFirstPosition() < sealedPosition || exceedsTotal)
+                            && unflushedBytes > appendShare * maxUnflushedBytes);
         }
     }
 

@@ -253,7 +253,8 @@ final class SegmentFlusher {
         }
         Segment segment = log.getLastSegment();
         if (!isLargeWrite(log)) {
-            if (segment.getUnsubmittedBytes() >= config.getFlushBytes() * (log.getFlushState().isFollower() ? 2 : 1)) {
+            if (segment.getUnsubmittedBytes()
+                    >= config.getFlushBytes() * (log.getFlushState().isFollower() ? 2 : 1)) {
                 flushLog(log);
             }
         } else if (!segment.hasPendingWrites()) {

@@ -137,8 +137,7 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
                 fileTasks,
                 checkpointRunner,
                 environment.random(),
-                task -> loop.handleCompletion(
-                        writeCheckpoint(), _ -> task.run(), environment.fatalErrorHandler()));
+                task -> loop.handleCompletion(writeCheckpoint(), _ -> task.run(), environment.fatalErrorHandler()));
         checkpointer = new WalCheckpointer(
                 config.wal(),
                 loop,

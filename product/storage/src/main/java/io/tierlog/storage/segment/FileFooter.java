@@ -26,7 +26,9 @@ record FileFooter(SegmentSummary summary, @Nullable BlockIndex blocks) {
             throws IOException {
         byte[] encoded = readBytes(io, openFile, batchBytes, openFile.getSize());
         return new FileFooter(
-                Decoder.decodeBlob(FORMAT.withVersion(PLAIN_VERSION), encoded, file.getPath(), SegmentSummary::readFrom), null);
+                Decoder.decodeBlob(
+                        FORMAT.withVersion(PLAIN_VERSION), encoded, file.getPath(), SegmentSummary::readFrom),
+                null);
     }
 
     static FileFooter readFooter(SegmentIo io, SegmentFile file, DiskFile openFile) throws IOException {

@@ -37,7 +37,9 @@ public record SegmentIo(
                 new ZstdCodec(environment.allocator()),
                 new AtomicInteger(environment.random().nextInt()),
                 environment.metrics().createCounter("segment_read_bytes_total", "Bytes read from local segment files"),
-                environment.metrics().createCounter("segment_stored_bytes_total", "Bytes of blocks written to segment files"));
+                environment
+                        .metrics()
+                        .createCounter("segment_stored_bytes_total", "Bytes of blocks written to segment files"));
     }
 
     /** Returns the most batch bytes of a block with more than one batch. */

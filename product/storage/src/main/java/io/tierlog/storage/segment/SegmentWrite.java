@@ -25,7 +25,8 @@ public record SegmentWrite(
      * @param batches one range per batch, with {@code sizeBytes} in all
      * @param leaderBlock is stored instead if its header describes exactly these batches
      */
-    public record Run(ByteRanges batches, long sizeBytes, @Nullable BatchBlock leaderBlock) {}
+    public record Run(
+            ByteRanges batches, long sizeBytes, @Nullable BatchBlock leaderBlock) {}
 
     /** Receives each block that the write has encoded itself: on the writing thread, and before the file has it. */
     @FunctionalInterface

@@ -90,7 +90,8 @@ class ScrubberSystemTest {
         invertByte(file, 1000);
 
         // A repair may cut the blocks differently.
-        Conditions.waitUntil("the file is repaired", () -> Arrays.equals(SegmentFiles.readBatches(file), expectedBatches));
+        Conditions.waitUntil(
+                "the file is repaired", () -> Arrays.equals(SegmentFiles.readBatches(file), expectedBatches));
         assertThat(Monitoring.getMetric(cluster, follower, "tierlog_segments_damaged_total"))
                 .isEqualTo(1);
     }
