@@ -53,7 +53,7 @@ commit can be reported, but an aborted record that a reader has seen cannot be t
 
 ## Speed
 
-The goal was twice Kafka's rate and half its commit p99; the figures are in `docs/performance.md`. The rate is 4.5 times Kafka's with 32 producers and
+The goal was twice Kafka's rate and half its commit p99; the figures are in [the measurements](measurements-after-0.1.0.md). The rate is 4.5 times Kafka's with 32 producers and
 12 times with 256. The commit p99 is missed: it is 13 to 15% above Kafka's, at those higher rates.
 
 **Roofline.** A commit is one client round trip and one replicated write in both systems, and Tierlog's write includes a sync on three disks. Kafka's rate is low
