@@ -1,7 +1,5 @@
 package io.tierlog.tiering.read;
 
-import io.netty.buffer.CompositeByteBuf;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.common.Metrics;
@@ -19,9 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves batches from downloaded chunks. Owned by the tiering event loop. */
 final class RemoteReader {
-    
-
- private final ByteBufAllocator allocator;
+    private final ByteBufAllocator allocator;
 
     private final EventLoop loop;
     private final ColdExecutor executor;
@@ -117,13 +113,6 @@ final class RemoteReader {
             List<ByteBuf> slices = new ArrayList<>();
             for (int index = 0; index < chunks.size() && !complete; index++) {
                 slices.add(selectBatches(chunks.get(index)));
-            }
-            slices.removeIf(slice -> !slice.isReadable());
-            // The slices keep their whole chunks allocated, which must stay near the size that the budgets count.
-            if ( slices.size() > 2) {
-                CompositeByteBuf batches = allocator.compositeDirectBuffer(slices.size());
-                slices.forEach(slice -> batches.addComponent(true, slice.retain()));
-                return batches;
             }
             ByteBuf batches = allocator.buffer(sizeBytes);
             // Copying from a new view leaves the internal state of the shared chunk untouched.
