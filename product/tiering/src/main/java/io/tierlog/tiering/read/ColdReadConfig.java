@@ -13,6 +13,8 @@ import io.tierlog.common.config.ProcessBudget;
  * @param chunkCacheBytes the off-heap cache of downloaded chunks
  * @param indexCacheBytes the size of each of the on-heap caches of footers and of manifest pages
  * @param maxReadAheadBytes the read-ahead limit of one sequential reader
+ * @param releasesFinishedWindows whether a reader at the end of the chain gives up its share of the read-ahead at once, which
+ *     keeps the GETs of the others large; see journal/readers.md. It is off on brokers until its effect on live latency is measured
  */
 public record ColdReadConfig(
         int maxRangeBytes,
@@ -20,7 +22,8 @@ public record ColdReadConfig(
         long downloadMemoryBytes,
         long chunkCacheBytes,
         long indexCacheBytes,
-        long maxReadAheadBytes) {
+        long maxReadAheadBytes,
+        boolean releasesFinishedWindows) {
     public ColdReadConfig {
         checkMinimum("resultMemoryBytes", resultMemoryBytes, 2L * maxRangeBytes);
         checkMinimum("downloadMemoryBytes", downloadMemoryBytes, maxRangeBytes);
@@ -29,16 +32,35 @@ public record ColdReadConfig(
         checkMinimum("maxReadAheadBytes", maxReadAheadBytes, 0);
     }
 
+    /** Creates the sizes of a broker. */
+    public ColdReadConfig(
+            int maxRangeBytes,
+            long resultMemoryBytes,
+            long downloadMemoryBytes,
+            long chunkCacheBytes,
+            long indexCacheBytes,
+            long maxReadAheadBytes) {
+        this(
+                maxRangeBytes,
+                resultMemoryBytes,
+                downloadMemoryBytes,
+                chunkCacheBytes,
+                indexCacheBytes,
+                maxReadAheadBytes,
+                false);
+    }
+
     /** Returns the production settings of a reader, whose shares of {@code budget} serve no upload. */
     public static ColdReadConfig createForReader(ProcessBudget budget) {
         long memoryBytes = budget.direct().tieringBytes();
         // The remaining sixteenth is for hedged requests.
         return new ColdReadConfig(
-                /* maxRangeBytes= */ 4 << 20,
+                /* maxRangeBytes= */ 16 << 20,
                 /* resultMemoryBytes= */ budget.direct().coldResultBytes(),
                 /* downloadMemoryBytes= */ memoryBytes * 3 / 16,
                 /* chunkCacheBytes= */ memoryBytes * 3 / 4,
                 /* indexCacheBytes= */ budget.heap().indexCacheBytes() / 2,
-                /* maxReadAheadBytes= */ 96 << 20);
+                /* maxReadAheadBytes= */ 96 << 20,
+                /* releasesFinishedWindows= */ true);
     }
 }

@@ -96,6 +96,9 @@ final class ReadAhead {
             desiredWindowBytes = Math.min(Math.min(readBytes / 2, config.maxReadAheadBytes()), (long)
                     (rate.bytesPerSecond() * WINDOW_SECONDS));
         }
+        if (config.releasesFinishedWindows() && endOffset >= read.readAheadLimitOffset()) {
+            desiredWindowBytes = 0;
+        }
         expireStreams(nowNanos);
         double share = Math.min(1, config.chunkCacheBytes() / 2.0 / (totalDesiredWindowBytes + desiredWindowBytes + 1));
         long windowBytes = (long) (desiredWindowBytes * share);
