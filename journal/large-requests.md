@@ -42,10 +42,36 @@ On one virtual machine, 18 of 194 cases exceeded 100 ms; after these changes tog
 - A checkpoint built several streams for each empty transaction index, and the scrubber visited all replicas in one task: stalls of 60 to 160 ms.
 - Small writes waited behind a large one at a [full tail cache](bursts-and-overload.md#a-nearly-full-tail-cache).
 
+## Transactions, purges and the remaining stalls
+
+A flight recording on 8 CPUs, with the consecutive samples of each event loop grouped into stalls. The figures are one run before and two after all changes together, on three
+machines whose speeds differ; no change was measured alone. [The manual](../docs/limits.md#requests) has the result, which is for commit dcb285b7, before compressed segments.
+
+| Cause | Change | Before; after, ms |
+|---|---|---|
+| For each image, a coordinator looked up every topic with a committed offset. Deleting 29,900 topics makes many images, and the broker was fenced | Once a minute, since it only frees memory | 6,866; 274, at most 100 |
+| Slices did not yield: Netty checks its time quantum only every 64 tasks, which are 16,384 elements. A shard also evaluated all partitions of a fetch in one task | A timer starts each slice, and a round runs in slices | 243; 116, 117 |
+| EndTxn queued all markers at once | Batches of 512 | 406; at most 100 twice |
+| Hiding a topic updated all its replicas in one task (by reading) | Above 4,096 partitions they are updated like new ones, in intervals | 520; 346, 251. The rest was not explained |
+| Group lag, transaction descriptions and the tiering of thousands of changed logs ran in one task of a shard | Other loops, and slices | Stalls of 60 to 130 |
+
+The number of cases above 100 ms did not fall: 12 of 227 earlier, 23 and 11 of 252 now. Most lie between 100 and 180 ms and differ from run to run.
+
 ## Not solved
 
-DeleteTopics of 29,900 topics delays others by 4.5 to 4.9 s at the end of a full run, but by 149 ms if only Produce and Fetch precede it. So state from other requests, perhaps committed
-offsets or a subscription, causes it; it was not profiled. A wide Fetch still evaluates and encodes all its partitions in one task.
+**Collections.** Each new replica is 5 KB that survives, so creating 29,900 causes four or five pauses of 100 to 220 ms on each broker, one after the other. About half is the first touch of pages.
+One run of each option:
+
+| Option | Pauses, ms | CreateTopics delays others by, ms | Decision |
+|---|---|---|---|
+| None | 64 to 185 | 388, 354 | |
+| `-XX:MaxNewSize=64m -XX:MaxTenuringThreshold=2` | 80 to 195 | 595 | No gain |
+| `-XX:+AlwaysPreTouch` | 47 to 91 | 475 | Rejected: a broker started 3 to 5 s later, and the controllers paused for up to 509 ms when their heaps grew |
+
+Smaller replicas, whose tiering and scrubbing state is created at the first write, or a concurrent collector would be the next steps.
+
+**A coordinator handles a request in one task.** With 29,900 topics each pass of lookups in the image's trees takes 30 to 50 ms, and a commit or a transaction makes several.
+The sample of group lag reads all offsets of a group that way every 10 s, which can add to any other case. A wide Fetch is still parsed in one task, and encoded in another.
 
 `ListOffsetsRequest` finds duplicates with a `HashSet` of keys that are not comparable, so names that were chosen to collide still take
 quadratic time, on the background loop.
