@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** Checks that no held record, and none that an undelete must be able to restore, leaves a user topic. */
 public final class DeletionCheck {
@@ -145,14 +146,23 @@ public final class DeletionCheck {
         }
     }
 
+    /** Returns whether an operator has undeleted a topic between the image of the last {@link #checkImage} and {@code image}. */
+    public boolean hasUndelete(MetadataImage image) {
+        return hasAuditEvent(image, "UndeleteTopic", _ -> true);
+    }
+
     private boolean hasPurge(Topic topic, MetadataImage image) {
+        return hasAuditEvent(image, "PurgeTopic", resource -> resource.equals("topic:" + topic.getOriginalName()));
+    }
+
+    private boolean hasAuditEvent(MetadataImage image, String operation, Predicate<String> matchesResource) {
         long startSequence = previousImage.auditLog().nextSequence();
         return image.auditLog().nextSequence() > startSequence
                 && image.auditLog().events().stream()
                         .anyMatch(event -> event.sequence() >= startSequence
                                 && !event.action().denied()
-                                && event.action().operation().equals("PurgeTopic")
-                                && event.action().resource().equals("topic:" + topic.getOriginalName()));
+                                && event.action().operation().equals(operation)
+                                && matchesResource.test(event.action().resource()));
     }
 
     private NavigableMap<Long, Long> getHideTimes(PartitionId partitionId) {

@@ -348,8 +348,9 @@ public final class InvariantChecker {
         PartitionHistory history = observation.history;
         RemoteLog previousLog = previous.remoteLog();
         if (remoteLog.logStartOffset() < previousLog.logStartOffset()
-                && remoteLog.getRetainedStartOffset() >= previousLog.getRetainedStartOffset()) {
-            history.observeUndelete(previousLog.getRetainedStartOffset());
+                && remoteLog.getRetainedStartOffset() >= previousLog.getRetainedStartOffset()
+                && deletionCheck.hasUndelete(cluster.getImage())) {
+            history.observeUndelete(new OffsetRange(previousLog.getRetainedStartOffset(), previousLog.skipGaps(previousLog.logStartOffset())));
         } else {
             checkRemoval(observation, previousLog.logStartOffset(), remoteLog.logStartOffset());
         }

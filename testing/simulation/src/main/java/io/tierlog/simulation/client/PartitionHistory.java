@@ -20,6 +20,7 @@ public final class PartitionHistory {
     private final Map<Long, Long> offsetsByRecordId = new HashMap<>();
     private final NavigableMap<Long, Long> lostRecordIdsByOffset = new TreeMap<>();
     private final List<OffsetRange> gaps = new ArrayList<>();
+    private final List<OffsetRange> undeletedRanges = new ArrayList<>();
     private final NavigableMap<Integer, Long> consumedEndOffsetsByEpoch = new TreeMap<>();
     private long nextRecordId;
     private long nextProducerId;
@@ -27,7 +28,6 @@ public final class PartitionHistory {
     private int earliestOffsetResetCount;
     private long reportedLatestOffset;
     private long deletableEndOffset;
-    private long lowestUndeletedOffset = Long.MAX_VALUE;
     private int discontinuityCount;
     private boolean split;
     private LongConsumer acknowledgementListener = _ -> {};
@@ -159,14 +159,18 @@ public final class PartitionHistory {
         return reportedLatestOffset;
     }
 
-    /** Records that an undelete has made the records from {@code offset} on visible again. */
-    public void observeUndelete(long offset) {
-        lowestUndeletedOffset = Math.min(lowestUndeletedOffset, offset);
+    /** Records that an undelete has made {@code offsets} visible again. */
+    public void observeUndelete(OffsetRange offsets) {
+        undeletedRanges.add(offsets);
     }
 
     /** Returns the lowest offset that may be visible after a broker, possibly a stale one, has reported {@code earliestOffset}. */
     public long computeLowestVisibleOffset(long earliestOffset) {
-        return Math.min(earliestOffset, lowestUndeletedOffset);
+        // An earliest offset above an undeleted range comes from a later deletion, which that undelete cannot reverse.
+        return undeletedRanges.stream()
+                .filter(range -> earliestOffset <= range.endOffset())
+                .map(OffsetRange::startOffset)
+                .reduce(earliestOffset, Math::min);
     }
 
     /** Returns the check of the earliest offset, at least {@code requiredOffset}, in the response to a request that is sent now. */

@@ -99,6 +99,11 @@ public final class SimulatedConsumer {
         return findUnreadPartitions().isEmpty();
     }
 
+    /** Returns a number that changes when this consumer advances in any partition. */
+    long sumPositions() {
+        return positions.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     private List<PartitionId> findUnreadPartitions() {
         return positions.entrySet().stream()
                 .filter(entry -> checker.getHistory(entry.getKey())

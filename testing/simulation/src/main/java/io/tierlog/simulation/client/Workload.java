@@ -6,6 +6,8 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -168,8 +170,7 @@ public final class Workload {
         replayConsumers.forEach(SimulatedConsumer::stopConsuming);
         simulation.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isIdle));
         cluster.waitUntilHealthy();
-        simulation.runUntil(
-                () -> liveConsumers.stream().allMatch(SimulatedConsumer::hasReadEverything), computeReadTimeout());
+        waitUntilRead(liveConsumers);
         liveConsumers.forEach(SimulatedConsumer::stopConsuming);
         committers.forEach(SimulatedCommitter::verifyAndStop);
         probers.forEach(OffsetProber::stopProbing);
@@ -215,8 +216,21 @@ public final class Workload {
     public void readEverything() {
         SimulatedConsumer consumer = new SimulatedConsumer(cluster, checker, "audit", partitions);
         consumer.startConsuming();
-        simulation.runUntil(consumer::hasReadEverything, computeReadTimeout());
+        waitUntilRead(List.of(consumer));
         consumer.stopConsuming();
+    }
+
+    /** Runs until {@code consumers} have read everything. The total time depends on the records; the longest stall does not. */
+    private void waitUntilRead(List<SimulatedConsumer> consumers) {
+        long deadlineNanos = simulation.getNowNanos() + computeReadTimeout().toNanos();
+        BooleanSupplier isDone = () -> consumers.stream().allMatch(SimulatedConsumer::hasReadEverything);
+        LongSupplier sumPositions = () -> consumers.stream().mapToLong(SimulatedConsumer::sumPositions).sum();
+        while (!isDone.getAsBoolean()) {
+            long positionSum = sumPositions.getAsLong();
+            simulation.runUntil(
+                    () -> sumPositions.getAsLong() != positionSum || isDone.getAsBoolean(),
+                    Duration.ofNanos(Math.min(Simulation.DEFAULT_TIMEOUT.toNanos(), deadlineNanos - simulation.getNowNanos())));
+        }
     }
 
     private Duration computeReadTimeout() {
