@@ -11,6 +11,7 @@ import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,6 +34,7 @@ public final class DeletionChanges {
     /** A late purge, or the end of a short delay, would remove the workload's topic, so a seed either deletes it or purges. */
     private final boolean deletesTopic;
 
+    private final List<CompletableFuture<?>> holdCreations = new ArrayList<>();
     private int holdCount;
     private @Nullable Timer undeleteTimer;
 
@@ -81,7 +83,9 @@ public final class DeletionChanges {
                 "hold-" + holdCount++, "", List.of(), simulation.getRandom().nextLong(latestOffset + 20));
         int generation = cluster.getImage().generation();
         activeHolds.add(hold);
-        cluster.sendToController(new ControllerRequest.CreateHold(topicId, hold).withRequester(OPERATOR))
+        CompletableFuture<?> creation = cluster.sendToController(new ControllerRequest.CreateHold(topicId, hold).withRequester(OPERATOR));
+        holdCreations.add(creation);
+        creation
                 .thenCompose(_ -> cluster.sendToController(new ControllerRequest.ConfirmSnapshot()))
                 .thenRun(() -> {
                     if (activeHolds.contains(hold) && cluster.getImage().generation() == generation) {
@@ -95,6 +99,7 @@ public final class DeletionChanges {
 
     /** Runs until the topic is visible and has no hold. No fault may be active. */
     void endChanges() {
+        simulation.runUntil(() -> holdCreations.stream().allMatch(CompletableFuture::isDone));
         Operator operator = new Operator(cluster, checker);
         operator.repeatUntil(
                 "a topic without holds",
