@@ -350,7 +350,8 @@ public final class InvariantChecker {
         if (remoteLog.logStartOffset() < previousLog.logStartOffset()
                 && remoteLog.getRetainedStartOffset() >= previousLog.getRetainedStartOffset()
                 && deletionCheck.hasUndelete(cluster.getImage())) {
-            history.observeUndelete(new OffsetRange(previousLog.getRetainedStartOffset(), previousLog.skipGaps(previousLog.logStartOffset())));
+            history.observeUndelete(new OffsetRange(
+                    previousLog.getRetainedStartOffset(), previousLog.skipGaps(previousLog.logStartOffset())));
         } else {
             checkRemoval(observation, previousLog.logStartOffset(), remoteLog.logStartOffset());
         }

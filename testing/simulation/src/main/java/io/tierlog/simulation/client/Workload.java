@@ -6,14 +6,14 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -224,12 +224,14 @@ public final class Workload {
     private void waitUntilRead(List<SimulatedConsumer> consumers) {
         long deadlineNanos = simulation.getNowNanos() + computeReadTimeout().toNanos();
         BooleanSupplier isDone = () -> consumers.stream().allMatch(SimulatedConsumer::hasReadEverything);
-        LongSupplier sumPositions = () -> consumers.stream().mapToLong(SimulatedConsumer::sumPositions).sum();
+        LongSupplier sumPositions = () ->
+                consumers.stream().mapToLong(SimulatedConsumer::sumPositions).sum();
         while (!isDone.getAsBoolean()) {
             long positionSum = sumPositions.getAsLong();
             simulation.runUntil(
                     () -> sumPositions.getAsLong() != positionSum || isDone.getAsBoolean(),
-                    Duration.ofNanos(Math.min(Simulation.DEFAULT_TIMEOUT.toNanos(), deadlineNanos - simulation.getNowNanos())));
+                    Duration.ofNanos(
+                            Math.min(Simulation.DEFAULT_TIMEOUT.toNanos(), deadlineNanos - simulation.getNowNanos())));
         }
     }
 

@@ -10,8 +10,8 @@ import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -83,10 +83,10 @@ public final class DeletionChanges {
                 "hold-" + holdCount++, "", List.of(), simulation.getRandom().nextLong(latestOffset + 20));
         int generation = cluster.getImage().generation();
         activeHolds.add(hold);
-        CompletableFuture<?> creation = cluster.sendToController(new ControllerRequest.CreateHold(topicId, hold).withRequester(OPERATOR));
+        CompletableFuture<?> creation =
+                cluster.sendToController(new ControllerRequest.CreateHold(topicId, hold).withRequester(OPERATOR));
         holdCreations.add(creation);
-        creation
-                .thenCompose(_ -> cluster.sendToController(new ControllerRequest.ConfirmSnapshot()))
+        creation.thenCompose(_ -> cluster.sendToController(new ControllerRequest.ConfirmSnapshot()))
                 .thenRun(() -> {
                     if (activeHolds.contains(hold) && cluster.getImage().generation() == generation) {
                         checker.getDeletionCheck().confirmHold(topicId, hold);
