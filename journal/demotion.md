@@ -25,6 +25,20 @@ Two further clusters then demoted nobody, but both runs ended within 13 minutes,
 **Thirty minutes without a demotion have not been shown.** The verifier also voided the first run, because 11 records were acknowledged with offset -1,
 which is the documented answer to a late retry.
 
+**Its probable cause, and the shortest round trip.** In a closed loop the queue forms on one link, the weakest. Three brokers at 177 MB/s for 95 s showed that: even the shortest of four round trips was
+mostly 10 to 18 ms on one broker (at most 25), and at most 10 ms on the others. Nobody was demoted. The probe now reports that minimum, from a request every 200 ms while the broker has traffic. It lowers the
+healthy peers' values to 1 to 4 ms at normal load, where single samples had often hidden a slow broker behind the ratio of eight.
+
+Six brokers at 40,000 records/s, with 30 ms of delay on three brokers in turn: the demotions came 3.1, 3.5 and 3.3 s after the start of the fault, against 5.3 s before. The four generators' clocks were not aligned. Each had 4 to 6
+consecutive windows of 1 s above 50 ms, of which the first and the last are partial; one had 7, counting two windows that began before the fault. So the target of 5 s is met or missed by under a second.
+The floor is the rule's own 2.6 to 3.3 s, the new leaders' first 0.5 s, and the backlog of the hottest partition, which a producer with one request in flight cannot drain at a round trip of 60 ms.
+A rule of four ticks would gain 0.5 s, and was rejected because a saturated link already exceeds the threshold for 2 s at a time.
+
+`compare --fault network` ran once and failed, because the test machine's kernel has neither `netem` nor `prio`. The delay above came from the network between the machines.
+
+**In the fault tests.** The simulator's `SLOW_BROKER` lasts 3 to 10 s. Of 6,000 seeds in which it was half of all faults, four failed, none through a demotion: two with known causes, and two because eviction on a compacted topic
+deleted a late disk's segments inside a gap before they were retained. `CompactedLateDiskTest` fails without that fix. The history check now pauses its broker until `status` shows the demotion, for at most 20 s.
+
 **Busy followers.** A follower that is behind but still reports syncs now has 3 s instead of 0.5 s, since its removal lowers no load.
 No follower was removed for lag in those 30 minutes. In the two shorter runs there were 2 and 67 removals; the 67 were one follower's, for 2 s. Their cause was
 not determined, and the change was not compared with the old limit.
