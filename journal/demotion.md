@@ -22,7 +22,7 @@ afterwards took 5.3 s to detect, and p99 stayed above 50 ms for 8 s.
 round trip of 31 ms, and had 2 ms when it returned. Wrong guess: that saturated links have similar queues. Samples of healthy brokers ranged from 1 to 47 ms,
 and five ticks held only three samples. A long round trip is now measured again after 200 ms, and must be eight times the peers', not four.
 Two further clusters then demoted nobody, but both runs ended within 13 minutes, when a consumer fell behind the retention of 45 s.
-**Thirty minutes without a demotion have not been shown.** The verifier also voided the first run, because 11 records were acknowledged with offset -1,
+The verifier also voided the first run, because 11 records were acknowledged with offset -1,
 which is the documented answer to a late retry.
 
 **Its probable cause, and the shortest round trip.** In a closed loop the queue forms on one link, the weakest. Three brokers at 177 MB/s for 95 s showed that: even the shortest of four round trips was
@@ -33,6 +33,9 @@ Six brokers at 40,000 records/s, with 30 ms of delay on three brokers in turn: t
 consecutive windows of 1 s above 50 ms, of which the first and the last are partial; one had 7, counting two windows that began before the fault. So the target of 5 s is met or missed by under a second.
 The floor is the rule's own 2.6 to 3.3 s, the new leaders' first 0.5 s, and the backlog of the hottest partition, which a producer with one request in flight cannot drain at a round trip of 60 ms.
 A rule of four ticks would gain 0.5 s, and was rejected because a saturated link already exceeds the threshold for 2 s at a time.
+
+**Thirty minutes of saturation.** Three brokers, their store and a closed `gateway` loop shared 5 CPUs of a machine that also ran other programs, with files on tmpfs: 85 MB/s, verified, with no demotion and no ISR change.
+The shards waited for a CPU 69% of the time. That saturates the CPUs only; **with a saturated network or disk, thirty minutes have not been shown.**
 
 `compare --fault network` ran once and failed, because the test machine's kernel has neither `netem` nor `prio`. The delay above came from the network between the machines.
 

@@ -29,3 +29,17 @@ leader's, the listener's and the uploader's code while under 1% of the records d
 
 The cost is 13 s more with two synchronous copies, while the third follows asynchronously. Shards below 6,000 batches/s admit at once, so small clusters and tests
 start as fast as before. The simulator never reaches that rate; the admission takes the path of a demoted broker, which it does cover.
+
+## Result
+
+The same set-up, on two groups of machines that exchanged the variants; p99 per 10 s, starting with the interval after the kill's. All runs were verified.
+
+| Machines | With the warm-up, ms | Without |
+|---|---|---|
+| First group | 44, 35, 30, 39 | 98, 76, 37, 40 |
+| Second group, whose hosts withheld more CPU time | 108, 57, 42, 54 | 85, 43, 39, 43 |
+| An earlier build, with the two heap options above; first group against second | 53, 68, 28, 26, 25 | 103, 173, 52, 47, 40 |
+| Beside 500 jobs at 100 MB/s in all; first group against second | 116, 45, 52, 48, 33 | 745, 96, 46, 56, 34 |
+
+The warm-up is better in three of four comparisons, but only the first two rows compare equal machines, and they disagree. In the second, p99 was already 34 to 44 ms before the fault.
+So the gain is likely and not established. The peaks that remain come from the survivors, which serve the catch-up while they compile the failover's code. [Latency targets](latency-targets.md) has the runs on a quiet machine.
