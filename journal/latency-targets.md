@@ -17,9 +17,12 @@ On six separate machines, many-clients had 39 to 60 ms outside the failover's in
 
 ## The void run
 
-The rolling restart failed verification, and the measuring script discarded the message. Six runs on a loaded machine, at other rates and batch sizes too, and one on separate machines were verified.
-One known behavior would void such a run: with five requests in flight, a [retry that later batches have overtaken](producer-state.md) is acknowledged with offset -1, which the verifier reports as a wrong offset.
-**That is a guess. A lost or duplicated record is not excluded.**
+The rolling restart failed verification, and the measuring script discarded the message. Of eight further runs on a shared machine, seven were verified. The eighth, with the same options on a nearly quiet machine, was void because
+23 records in five partitions were acknowledged with offset -1. That is the documented answer to a [retry that later batches have overtaken](producer-state.md), which five requests in flight allow at a change of leader.
+The consumers' checks of checksums, offset continuity and each key's sequence found nothing, so no loss or duplicate was seen. But the verifier stops at a partition's first difference, so the other acknowledged offsets of those five partitions
+were not compared, and the first run's cause is only inferred.
+
+So a planned restart under bursts can give a producer no offset, and it then voids the benchmark. Neither the broker nor the verifier was changed.
 
 ## Profiles, floors and designs of the misses
 
