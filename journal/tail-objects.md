@@ -34,3 +34,19 @@ partition with `segment.ms` of a week keeps every other topic's records in the b
 - The history check at first reported 11 early acknowledgements that were none. Consumers had read these records, the producers had got no answer, and their retries
   were acknowledged after the recovery, at new offsets. It now counts only an acknowledgement of the lost offset.
 - Copying a collection in chained event loop tasks did not yield to the sockets, because Netty checks its quantum only every 64 tasks. Timers do.
+
+## Measurements
+
+**Separate machines** (d862b220; figures in `docs/sizing.md`). The first replacement brokers had new addresses; the second loss took the controllers too, and needed `restore`.
+Both times the producers kept running, about 15,000 records of each topic were acknowledged after the recovery, and no record was read twice or at another offset.
+The oldest lost record was only 0.15 and 0.29 s old. That is probably luck or a side effect of the remote topic, whose PUTs also carry the blocks that were already
+collected; a cluster without such a topic should lose up to about 1.2 s, which is what its recovery point reaches below. With default client settings the
+producers needed over four minutes to find the new brokers, presumably `metadata.recovery.rebootstrap.trigger.ms`; with 5 s for it the second run ended within two.
+The embedded store could not be used: it answered 403 to requests that named another host than loopback.
+
+**A store outage of ten minutes**, on real processes (a86220e1; three brokers, 1,000 records/s, 12 partitions, `segment.ms=120000`, a shared machine). The recovery point rose to 607 s,
+was 0.9 s at 3.4 s after the store's return, and stayed below 1.3 s. Two minutes after the last write no tail object remained, and `verify` found no unknown object.
+
+**CPU time** (9dcccc0c against 4da3a2b0 with the polling fix; one ladder each on a quiet machine, 8 MiB segments). The tail threads took 0.32 cores at 85,000 records/s of
+`fleet` and 0.33 at 110,000 of `gateway`, where the brokers used 2.75 cores instead of 2.42 (+14%), with the same range of p99. The disk stalled both versions, so no highest
+rate could be compared, and the target of at most 10% is not shown. Since d24b4a4b large writes reuse their segment blocks; that was not measured by itself.
