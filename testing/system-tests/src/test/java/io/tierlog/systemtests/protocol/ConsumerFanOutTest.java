@@ -42,13 +42,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Many consumers that wait for the same records, on a broker with 1 GiB. It is the only one, so that no demotion moves a leader. */
+/** Many consumers that wait for the same records, on brokers with 1 GiB. Broker 1 leads every partition. */
 class ConsumerFanOutTest {
     private static final int FETCH_VERSION = 17;
     private static final int MAX_WAIT_MS = 100_000;
 
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster().setControllerCount(1).setBrokerCount(1);
+    static final TestCluster CLUSTER = new TestCluster().setControllerCount(1);
 
     private static TestClients clients;
     private static Endpoint leader;
@@ -76,7 +76,7 @@ class ConsumerFanOutTest {
 
     @Test
     void answers500WaitingFetchesAfterOneWriteOf1MbToEachOf16Partitions() throws Exception {
-        RawTopic topic = createTopic(16, Map.of());
+        RawTopic topic = RawTopic.create(clients, 16, Map.of());
         List<String> values = IntStream.range(0, 16)
                 .mapToObj(index -> createValue(index, 1_000_000))
                 .toList();
@@ -126,7 +126,9 @@ class ConsumerFanOutTest {
     @Test
     void deliversOne16MbRecordTo250StockConsumers() throws Exception {
         TopicPartition partition = new TopicPartition(
-                createTopic(1, Map.of("max.message.bytes", "16777216")).name(), 0);
+                RawTopic.create(clients, 1, Map.of("max.message.bytes", "16777216"))
+                        .name(),
+                0);
         String value = createValue(0, 16_000_000);
         clients.produceValues(partition, List.of("first"));
         Deque<KafkaConsumer<String, String>> consumers = new ArrayDeque<>();
@@ -154,8 +156,10 @@ class ConsumerFanOutTest {
     @ParameterizedTest(name = "evicted={0}")
     @ValueSource(booleans = {false, true})
     void deliversOne16MbRecordOutsideTheTailCacheTo100Consumers(boolean evicted) throws Exception {
-        RawTopic topic = createTopic(
-                1, Map.of("max.message.bytes", "16777216", "local.retention.ms", evicted ? "1000" : "3600000"));
+        RawTopic topic = RawTopic.create(
+                clients,
+                1,
+                Map.of("max.message.bytes", "16777216", "local.retention.ms", evicted ? "1000" : "3600000"));
         MemoryRecords batch = RawTopic.createBatch(createValue(0, 16_000_000));
         try (RawConnection producer = new RawConnection(leader)) {
             // The later batches exceed the tail cache.
@@ -202,7 +206,7 @@ class ConsumerFanOutTest {
     @Test
     void deliversEveryRecordInOrderTo2000LiveConsumers() throws Exception {
         int partitionCount = 4;
-        RawTopic topic = createTopic(partitionCount, Map.of());
+        RawTopic topic = RawTopic.create(clients, partitionCount, Map.of());
         // The sizes lie on both sides of the one from which responses share a buffer.
         List<String> values = IntStream.range(0, 40)
                 .mapToObj(index -> createValue(index, index % 5 == 0 ? 20_000 : 200))
@@ -267,10 +271,6 @@ class ConsumerFanOutTest {
                 }
             }
         }
-    }
-
-    private static RawTopic createTopic(int partitionCount, Map<String, String> settings) throws Exception {
-        return RawTopic.create(clients, partitionCount, List.of(1), settings);
     }
 
     private static String pollValue(KafkaConsumer<String, String> consumer) {
