@@ -21,13 +21,12 @@ final class OffsetDigest {
     private long currentHashSum;
     private long endOffset;
 
-    synchronized void addRecord(long offset, int keyIndex, int checksum) {
+    synchronized void addRecord(long offset, long identity) {
         long blockIndex = Math.floorDiv(offset, BLOCK_OFFSET_COUNT);
         if (blockIndex != currentBlockIndex) {
             flushCurrentBlock();
             currentBlockIndex = blockIndex;
         }
-        long identity = ((long) keyIndex << 32) | Integer.toUnsignedLong(checksum);
         currentHashSum += HashCommon.murmurHash3(HashCommon.murmurHash3(identity) + offset);
         currentRecordCount++;
         endOffset = Math.max(endOffset, offset + 1);
@@ -36,6 +35,11 @@ final class OffsetDigest {
     /** Returns the highest offset plus one, or 0 before the first record. */
     synchronized long getEndOffset() {
         return endOffset;
+    }
+
+    synchronized long countRecords(long blockIndex) {
+        flushCurrentBlock();
+        return blocks.getOrDefault(blockIndex, Block.EMPTY).recordCount();
     }
 
     synchronized NavigableMap<Long, Block> copyBlocks() {

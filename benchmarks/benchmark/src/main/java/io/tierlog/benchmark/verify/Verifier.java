@@ -24,6 +24,7 @@ public final class Verifier {
     private final int runId;
     private final Violations violations;
     private final OffsetDigest[] acknowledged;
+    private final OffsetResolver[] resolvers;
     private final OffsetDigest[][] delivered;
     private final long[][] nextSequences;
     private final long[][] nextOffsets;
@@ -33,6 +34,7 @@ public final class Verifier {
         this.runId = runId;
         this.violations = violations;
         acknowledged = createDigests(partitionCount);
+        resolvers = Arrays.stream(acknowledged).map(OffsetResolver::new).toArray(OffsetResolver[]::new);
         delivered = new OffsetDigest[consumerSetCount][];
         nextSequences = new long[consumerSetCount][keySpace.getKeyCount()];
         nextOffsets = new long[consumerSetCount][partitionCount];
@@ -43,7 +45,13 @@ public final class Verifier {
     }
 
     public void recordAcknowledgement(int keyIndex, int checksum, long offset) {
-        acknowledged[keySpace.getPartition(keyIndex)].addRecord(offset, keyIndex, checksum);
+        int partition = keySpace.getPartition(keyIndex);
+        long identity = computeIdentity(keyIndex, checksum);
+        if (offset == NO_OFFSET) {
+            resolvers[partition].addAcknowledgement(identity);
+        } else {
+            acknowledged[partition].addRecord(offset, identity);
+        }
     }
 
     /** Returns the highest acknowledged offset plus one, or 0 before the first acknowledgement. */
@@ -92,13 +100,22 @@ public final class Verifier {
                     partition,
                     offset);
         }
-        delivered[setIndex][partition].addRecord(offset, keyIndex, RecordFormat.getChecksum(value));
+        long identity = computeIdentity(keyIndex, RecordFormat.getChecksum(value));
+        delivered[setIndex][partition].addRecord(offset, identity);
+        if (setIndex == 0) {
+            resolvers[partition].addDelivery(offset, identity);
+        }
         return true;
     }
 
     /** Compares the acknowledgements with each consumer set's records. Call it when no record is in flight. */
     public void compareDigests() {
         for (int partition = 0; partition < acknowledged.length; partition++) {
+            int undeliveredCount = resolvers[partition].resolveOffsets();
+            if (undeliveredCount > 0 && delivered.length > 0) {
+                violations.add("Lost records that were acknowledged without an offset: recordCount=%d (partition=%d)"
+                        .formatted(undeliveredCount, partition));
+            }
             NavigableMap<Long, OffsetDigest.Block> expectedBlocks = acknowledged[partition].copyBlocks();
             for (int setIndex = 0; setIndex < delivered.length; setIndex++) {
                 compareBlocks(setIndex, partition, expectedBlocks, delivered[setIndex][partition].copyBlocks());
@@ -140,6 +157,10 @@ public final class Verifier {
 
     private void reportRecord(String problem, int setIndex, int partition, long offset) {
         violations.add("%s (consumerSet=%d, partition=%d, offset=%d)".formatted(problem, setIndex, partition, offset));
+    }
+
+    private static long computeIdentity(int keyIndex, int checksum) {
+        return ((long) keyIndex << 32) | Integer.toUnsignedLong(checksum);
     }
 
     private static OffsetDigest[] createDigests(int partitionCount) {

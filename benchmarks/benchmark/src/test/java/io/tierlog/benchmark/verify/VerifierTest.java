@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ class VerifierTest {
     private final List<LogRecord> acknowledged = IntStream.range(0, RECORD_COUNT)
             .mapToObj(index -> createRecord(index % 2, index / 2))
             .toList();
+    private Set<Integer> unreportedOffsets = Set.of();
 
     @Test
     void acceptsTheAcknowledgedRecords() {
@@ -105,6 +107,33 @@ class VerifierTest {
         assertThat(violations.getMessages()).singleElement().asString().startsWith("Offsets are not contiguous");
     }
 
+    @Test
+    void acceptsAcknowledgementsWithoutAnOffset() {
+        unreportedOffsets = Set.of(0, 4095, 4096, RECORD_COUNT - 1);
+        assertThat(verifyLog(log -> {})).isEmpty();
+    }
+
+    @Test
+    void detectsLostRecordThatWasAcknowledgedWithoutAnOffset() {
+        unreportedOffsets = Set.of(RECORD_COUNT - 1);
+        assertThat(verifyLog(List::removeLast)).singleElement().asString().startsWith("Lost records in offsets");
+
+        Violations violations = new Violations();
+        Verifier verifier = new Verifier(keySpace, factory.getRunId(), 1, 1, violations);
+        verifier.recordAcknowledgement(0, 7, -1);
+        verifier.compareDigests();
+        assertThat(violations.getMessages()).singleElement().asString().contains("without an offset");
+    }
+
+    @Test
+    void detectsWrongOffsetBesideAnAcknowledgementWithoutOne() {
+        unreportedOffsets = Set.of(50);
+        assertThat(verifyLog(log -> Collections.swap(log, 100, 101)))
+                .singleElement()
+                .asString()
+                .startsWith("Offset disagreement");
+    }
+
     /** Set 0 reads the acknowledged records, and set 1 reads them after {@code mutation}. */
     private List<String> verifyLog(Consumer<List<LogRecord>> mutation) {
         Violations violations = new Violations();
@@ -112,7 +141,9 @@ class VerifierTest {
         for (int offset = RECORD_COUNT - 1; offset >= 0; offset--) {
             LogRecord record = acknowledged.get(offset);
             verifier.recordAcknowledgement(
-                    record.keyIndex(), RecordFormat.getChecksum(ByteBuffer.wrap(record.value())), offset);
+                    record.keyIndex(),
+                    RecordFormat.getChecksum(ByteBuffer.wrap(record.value())),
+                    unreportedOffsets.contains(offset) ? -1 : offset);
         }
         List<LogRecord> mutated = new ArrayList<>(acknowledged);
         mutation.accept(mutated);
