@@ -32,11 +32,20 @@ class DamagedObjectRestoreTest {
     private List<String> keys;
 
     @BeforeEach
-    void writeHistoryAfterTheNewestSnapshot() throws Exception {
+    void createTopicAndStopSnapshots() throws Exception {
         clients = cluster.start();
         clients.createTieredTopic(PARTITION.topic(), 1);
         RecoveryData.stopSnapshotsAfterTopic(cluster, PARTITION.topic());
+    }
+
+    /** Leaves each segment object as the only copy of its records. */
+    private void writeHistoryWithoutTailObjects() throws Exception {
+        RecoveryData.refuseUploads(cluster, "/snapshot_|/tail/");
         clients.produceValues(PARTITION, values);
+        evictHistoryAndEraseControllers();
+    }
+
+    private void evictHistoryAndEraseControllers() throws Exception {
         clients.flushAndEvict(PARTITION.topic());
         Conditions.waitUntil(
                 "no broker has a local record",
@@ -50,6 +59,7 @@ class DamagedObjectRestoreTest {
 
     @Test
     void keepsDamagedObjectsInTheChainAndAdoptsTheirSuccessors() throws Exception {
+        writeHistoryWithoutTailObjects();
         RecoveryData.changeByte(cluster.getObjectFile(keys.get(2)));
         Files.write(cluster.getObjectFile(keys.get(4)), new byte[100]);
         Files.delete(cluster.getObjectFile(keys.get(6)));
@@ -84,16 +94,9 @@ class DamagedObjectRestoreTest {
 
     @Test
     void recoversTheSegmentsAfterAnUnreadableOneWithoutAnyBrokerDisk() throws Exception {
-        cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
-        Files.write(cluster.getObjectFile(keys.get(4)), new byte[100]);
+        writeHistoryWithoutTailObjects();
 
-        RecoveryData.restoreCluster(cluster).requireSuccess();
-        cluster.startNodes();
-        Conditions.waitUntil(
-                "the partition is read-only",
-                () -> clients.describePartition(PARTITION).readOnly());
-        cluster.runCommand("partition", "recover", "--all", "--accept-data-loss")
-                .requireSuccess();
+        recoverWithoutBrokerDisksAndSegment(4);
 
         assertThat(clients.describePartition(PARTITION).gaps())
                 .first()
@@ -103,6 +106,36 @@ class DamagedObjectRestoreTest {
                                 values.stream().limit(getStartOffset(4)),
                                 values.stream().skip(getStartOffset(5)))
                         .toList());
+    }
+
+    @Test
+    void recoversAnUnreadableSegmentFromTailObjects() throws Exception {
+        RecoveryData.refuseUploads(cluster, "/snapshot_|/data/");
+        clients.produceValues(PARTITION, values);
+        Conditions.waitUntil(
+                "tail objects have every record",
+                () -> !cluster.listObjects("tail/").isEmpty()
+                        && clients.fetchStatus().brokers().stream()
+                                .allMatch(broker -> broker.usage().tiering().recoveryPointMs() == 0));
+        RecoveryData.refuseUploads(cluster, "/snapshot_");
+        evictHistoryAndEraseControllers();
+
+        recoverWithoutBrokerDisksAndSegment(4);
+
+        assertThat(clients.readValues(PARTITION)).isEqualTo(values);
+    }
+
+    private void recoverWithoutBrokerDisksAndSegment(int keyIndex) throws Exception {
+        cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
+        Files.write(cluster.getObjectFile(keys.get(keyIndex)), new byte[100]);
+
+        RecoveryData.restoreCluster(cluster).requireSuccess();
+        cluster.startNodes();
+        Conditions.waitUntil(
+                "the partition is read-only",
+                () -> clients.describePartition(PARTITION).readOnly());
+        cluster.runCommand("partition", "recover", "--all", "--accept-data-loss")
+                .requireSuccess();
     }
 
     private int getStartOffset(int keyIndex) {

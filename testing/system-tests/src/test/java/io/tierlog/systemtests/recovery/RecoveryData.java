@@ -59,10 +59,15 @@ final class RecoveryData {
                             != null);
         }
         cluster.getClients().flushTopic(topic);
+        refuseUploads(cluster, "/snapshot_");
+    }
+
+    /** Replaces the store's faults with one that fails each PUT whose URI contains {@code uriPattern}. */
+    static void refuseUploads(TestCluster cluster, String uriPattern) throws IOException {
         cluster.getStoreFaults()
                 .setRules(FaultRule.injectFault(Fault.SERVER_ERROR)
                         .withMethod("PUT")
-                        .withUriPattern("/snapshot_"));
+                        .withUriPattern(uriPattern));
     }
 
     /** Returns the keys of the metadata snapshots, oldest first. */
