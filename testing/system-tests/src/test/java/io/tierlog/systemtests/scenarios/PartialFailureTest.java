@@ -85,6 +85,9 @@ class PartialFailureTest {
                 new TestClients(cluster.getLayout().getAddress(OTHER_BROKERS[0]).toString())) {
             Conditions.waitUntil(
                     "broker 1 leads", () -> healthy.describePartition(LED).leaderId() == 1);
+            Path logFile = cluster.getDirectory().getNode(OTHER_BROKERS[0]).getLogFile();
+            // The restart has logged the same change.
+            int logLength = Files.readString(logFile).length();
             shard.suspend();
             long startNanos = System.nanoTime();
             Conditions.waitUntil(
@@ -92,7 +95,11 @@ class PartialFailureTest {
             // The simulator checks the limit of 2 s, which a loaded machine can exceed.
             LOG.info("The leadership moved after {} ms", (System.nanoTime() - startNanos) / 1_000_000);
             waitForReadiness(503, "blocked");
-            waitForLog(OTHER_BROKERS[0], "The ISR changed from [1, 2, 3] to [2, 3]");
+            Conditions.waitUntil(
+                    "broker 2 logs the ISR change",
+                    () -> Files.readString(logFile)
+                            .substring(logLength)
+                            .contains("The ISR changed from [1, 2, 3] to [2, 3]"));
             assertThat(healthy.produceValues(LED, List.of("value"))).containsExactly(0L);
         }
         process.dispose();
