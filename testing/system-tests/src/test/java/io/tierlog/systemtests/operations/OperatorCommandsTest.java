@@ -7,11 +7,11 @@ import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.SegmentFiles;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -88,7 +88,7 @@ class OperatorCommandsTest {
         Conditions.waitUntil("every replica has written its file", () -> {
             List<String> paths = locateRecord("--offset=5").findValuesAsText("path");
             for (String path : paths) {
-                if (!Files.readString(Path.of(path), StandardCharsets.ISO_8859_1)
+                if (!new String(SegmentFiles.readBatches(Path.of(path)), StandardCharsets.ISO_8859_1)
                         .contains("value-5")) {
                     return false;
                 }
