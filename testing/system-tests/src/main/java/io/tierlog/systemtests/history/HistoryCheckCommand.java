@@ -53,7 +53,7 @@ public final class HistoryCheckCommand {
             sortOptions = false,
             showDefaultValues = true,
             description = {
-                "Create four topics, run the load, read everything back, and write every call to FILE.",
+                "Create topics, run the load, read everything back, and write every call to FILE.",
                 "Inject faults meanwhile, and end them before the load ends. SIGTERM ends the load early."
             })
     static final class RecordCommand implements Callable<Integer> {
@@ -70,7 +70,7 @@ public final class HistoryCheckCommand {
         @Option(
                 names = "--reader-bootstrap-server",
                 paramLabel = "HOST:PORT,...",
-                description = "Readers, through which two more consumers read.")
+                description = "Readers, through which further consumers read.")
         @Nullable
         String readerServers;
 

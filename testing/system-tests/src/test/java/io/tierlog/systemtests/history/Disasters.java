@@ -48,10 +48,6 @@ final class Disasters {
         this.recorder = recorder;
     }
 
-    boolean hasReportedGap() {
-        return !reportedGaps.isEmpty();
-    }
-
     /** Starts the brokers with empty directories, and then with their intact disks. Nothing may be lost. */
     void unmountDisks(NodeName[] brokers) throws Exception {
         target.waitForRecovery();
@@ -261,10 +257,19 @@ final class Disasters {
     }
 
     private void recordGap(TopicPartition partition, OffsetRange offsets) {
+        if (!reportedGaps.add(new ReportedGap(partition, offsets))) {
+            return;
+        }
+        for (Event.Workload workload : Event.Workload.values()) {
+            int index = recorder.getPartitions(workload).indexOf(partition);
+            if (index >= 0) {
+                recorder.writeEvent(new Event.WorkloadGap(workload, index, offsets.startOffset(), offsets.endOffset()));
+            }
+        }
         // The undo client reads only uploaded records, so the gaps of its topics need no check.
         boolean isChecked = recorder.getPartitions().contains(partition)
                 || TopicPolicy.selectPolicy(partition.topic()).internal();
-        if (isChecked && reportedGaps.add(new ReportedGap(partition, offsets))) {
+        if (isChecked) {
             // The index of a partition of the offsets topic is Event.NONE.
             recorder.writeEvent(new Event.Gap(
                     recorder.getPartitions().indexOf(partition),

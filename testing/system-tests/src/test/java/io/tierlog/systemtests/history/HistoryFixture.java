@@ -50,6 +50,8 @@ abstract class HistoryFixture {
             clientProperties = createUser(secured, "recorder", CREATE, WRITE, READ, DELETE);
             secured.allowOperation("recorder", READ, ResourceType.GROUP, NAME_PREFIX);
             secured.allowOperation("recorder", AclOperation.ALTER, ResourceType.CLUSTER, "kafka-cluster");
+            secured.allowOperation("recorder", AclOperation.DESCRIBE_CONFIGS, ResourceType.CLUSTER, "kafka-cluster");
+            secured.allowOperation("recorder", WRITE, ResourceType.TRANSACTIONAL_ID, NAME_PREFIX);
             unauthorizedProperties = createUser(secured, "guest", DESCRIBE);
         } else {
             cluster.start();
@@ -66,17 +68,11 @@ abstract class HistoryFixture {
                 RecorderConfig.ALL_GROUP_PROTOCOLS,
                 seed);
         RandomFaults faults;
-        try (CompactedWorkload compacted = new CompactedWorkload(cluster.getClients(), "compacted", seed);
-                TransactionalWorkload transactional =
-                        new TransactionalWorkload(cluster.getClients(), "transactional", seed);
-                HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
-            recorder.startUndoClient();
+        try (HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
             faults = new RandomFaults(cluster, recorder, seed);
             faults.injectFaults(selectKinds(defaultKinds), Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
             recorder.finishRecording();
-            compacted.checkHistory();
-            transactional.checkHistory(faults.hasLostTail());
         }
 
         // A slow start prolongs the injected outage, during which no client can succeed.
@@ -93,6 +89,11 @@ abstract class HistoryFixture {
                 HistoryChecker.DELETED_RECORDS,
                 HistoryChecker.HELD_REMOVALS,
                 HistoryChecker.UNDELETES,
+                HistoryChecker.AUDITED_CHANGES,
+                HistoryChecker.COMPACTED_SCANS + "keys-leader",
+                HistoryChecker.COMMITTED_TRANSACTIONS,
+                HistoryChecker.ABORTED_TRANSACTIONS,
+                HistoryChecker.TRANSACTIONAL_READS + "transactions-reader",
                 HistoryChecker.COMMITS,
                 HistoryChecker.ASSIGNMENTS,
                 HistoryChecker.ERRORS)) {

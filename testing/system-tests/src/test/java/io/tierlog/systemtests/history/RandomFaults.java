@@ -99,11 +99,6 @@ final class RandomFaults {
         return target.getExcludedIntervals();
     }
 
-    /** Returns whether a fault has needed {@code partition recover}. */
-    boolean hasLostTail() {
-        return disasters.hasReportedGap();
-    }
-
     private void injectFault(FaultKind kind, List<NodeName> brokers, List<NodeName> controllers) throws Exception {
         LOG.info(
                 "Injecting fault={}, with brokers={} and controllers={} in order of selection",

@@ -28,6 +28,11 @@ public final class HistoryChecker {
     public static final String COMMITS = "acknowledged offset commits";
     public static final String ASSIGNMENTS = "partition assignments with an acknowledged commit";
     public static final String REFUSALS = "refused unauthorized calls: ";
+    public static final String AUDITED_CHANGES = "changes found in the audit log";
+    public static final String COMPACTED_SCANS = "complete scans of compacted records: ";
+    public static final String COMMITTED_TRANSACTIONS = "transactions committed";
+    public static final String ABORTED_TRANSACTIONS = "transactions aborted with records";
+    public static final String TRANSACTIONAL_READS = "transactional records read: ";
     public static final String ERRORS = "errors";
 
     private HistoryChecker() {}
@@ -57,6 +62,8 @@ public final class HistoryChecker {
         report.setStartTime(Instant.ofEpochMilli(index.startTimeMs));
         report.addCount("seconds of load", TimeUnit.NANOSECONDS.toSeconds(index.loadEndNanos));
         UndoCheck undoCheck = new UndoCheck(report);
+        CompactionCheck compactionCheck = new CompactionCheck(index, report);
+        TransactionCheck transactionCheck = new TransactionCheck(index, report);
         RecordCheck recordCheck = new RecordCheck(index, report);
         ProgressCheck progressCheck = new ProgressCheck(index, report, maxStall, excludedIntervals);
         HistoryFile.readEvents(file, recordedEvent -> {
@@ -65,12 +72,19 @@ public final class HistoryChecker {
             undoCheck.checkEvent(event);
             if (event instanceof Event.Read read) {
                 recordCheck.checkRead(read);
+            } else if (event instanceof Event.KeyEvent keyEvent) {
+                compactionCheck.checkEvent(keyEvent);
+            } else if (event instanceof Event.TransactionEvent transactionEvent) {
+                transactionCheck.checkEvent(transactionEvent);
             } else if (event instanceof Event.Call call) {
                 ErrorCheck.checkCall(call, report);
             }
         });
         recordCheck.checkLogs();
         progressCheck.checkCompletion();
+        undoCheck.checkAuditLog();
+        compactionCheck.checkCompletion();
+        transactionCheck.checkCompletion();
         for (PartitionHistory partition : index.partitions) {
             new TailCheck(index, partition, report).checkTail();
             new LossCheck(index, partition, report).checkGaps();

@@ -4,6 +4,7 @@ import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.event.Event.Role;
 import io.tierlog.systemtests.history.event.Event.Send;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -29,6 +30,12 @@ final class HistoryIndex {
 
     final NavigableSet<Long> healthyKillTimesNanos = new TreeSet<>();
 
+    /** The acknowledged offsets in the compacted partition. */
+    final Map<Integer, Long> keyOffsetsBySequence = new HashMap<>();
+
+    final LowerBound acknowledgedKeyEnd = new LowerBound();
+
+    private final List<Event.WorkloadGap> workloadGaps = new ArrayList<>();
     private final NavigableSet<Long> diskLossTimesNanos = new TreeSet<>();
     long startTimeMs;
     long requestTimeoutNanos;
@@ -73,7 +80,18 @@ final class HistoryIndex {
             case Event.DeleteRecords deletion -> addDeletion(deletion);
             case Event.Commit commit -> commits.add(commit);
             case Event.CommitFetch fetch when fetch.failure() == null -> answeredCommitFetches.add(fetch);
+            case Event.WorkloadGap gap -> workloadGaps.add(gap);
+            case Event.KeySend send
+            when send.offset() != Event.NONE -> {
+                keyOffsetsBySequence.put(send.sequence(), send.offset());
+                acknowledgedKeyEnd.addObservation(send.endNanos(), send.offset() + 1);
+            }
             case Event.OffsetQuery _,
+                    Event.KeySend _,
+                    Event.KeyEvent _,
+                    Event.TransactionEvent _,
+                    Event.AuditedChange _,
+                    Event.AuditEntry _,
                     Event.CommitFetch _,
                     Event.FailedPoll _,
                     Event.HeldRemoval _,
@@ -85,6 +103,20 @@ final class HistoryIndex {
     @Nullable
     Send findSend(int recordId) {
         return recordId >= 0 && recordId < sends.size() ? sends.get(recordId) : null;
+    }
+
+    /** Returns whether the cluster has reported a {@link Event.Gap}. */
+    boolean hasLostTail() {
+        return !commitLossTimesNanos.isEmpty() || partitions.stream().anyMatch(partition -> !partition.gaps.isEmpty());
+    }
+
+    /** Returns whether a gap overlaps {@code [firstOffset, lastOffset]}. */
+    boolean hasGap(Event.Workload workload, int partition, long firstOffset, long lastOffset) {
+        return workloadGaps.stream()
+                .anyMatch(gap -> gap.workload() == workload
+                        && gap.partition() == partition
+                        && gap.startOffset() <= lastOffset
+                        && firstOffset < gap.endOffset());
     }
 
     /** Returns the time of the last disk loss before {@code timeNanos}, or 0. */

@@ -57,6 +57,16 @@ final class ProgressCheck {
             case Event.DeleteRecords deletion -> recordCall("DeleteRecords", "", deletion.partition(), deletion);
             case Event.Commit commit -> recordCall("OffsetCommit", commit.group(), commit.partition(), commit);
             case Event.CommitFetch fetch -> recordCall("OffsetFetch", fetch.group(), fetch.partition(), fetch);
+            case Event.KeySend send
+            when send.failure() == null -> recordSuccess(new Activity("KeySend", "", ALL_PARTITIONS), send.endNanos());
+            case Event.KeyScan scan ->
+                recordSuccess(new Activity("KeyScan", scan.client(), ALL_PARTITIONS), scan.endNanos());
+            case Event.TransactionCommit commit ->
+                recordSuccess(new Activity("TransactionCommit", commit.client(), ALL_PARTITIONS), commit.timeNanos());
+            case Event.TransactionRead read ->
+                recordSuccess(
+                        new Activity("TransactionRead", read.client(), Integer.toString(read.partition())),
+                        read.timeNanos());
             default -> {}
         }
     }

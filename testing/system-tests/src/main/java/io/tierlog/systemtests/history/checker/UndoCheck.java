@@ -1,12 +1,18 @@
 package io.tierlog.systemtests.history.checker;
 
 import io.tierlog.systemtests.history.event.Event;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
-/** Checks holds, purges and undeletes. A restore may lose a hold or a purge that no snapshot was confirmed to have. */
+/** Checks holds, purges, undeletes and their audit events. A restore may lose a change that no snapshot was confirmed to have. */
 final class UndoCheck {
     private final CheckReport report;
+    private final List<Event.AuditedChange> auditedChanges = new ArrayList<>();
+    private final Set<Event.AuditEntry> auditEntries = new HashSet<>();
     private long lastRestoreNanos = Long.MIN_VALUE;
 
     UndoCheck(CheckReport report) {
@@ -24,7 +30,20 @@ final class UndoCheck {
                 }
             }
             case Event.Undelete undelete -> checkUndelete(undelete);
+            case Event.AuditedChange change -> auditedChanges.add(change);
+            case Event.AuditEntry entry -> auditEntries.add(entry);
             default -> {}
+        }
+    }
+
+    /** Runs after the last event. */
+    void checkAuditLog() {
+        for (Event.AuditedChange change : auditedChanges) {
+            if (auditEntries.contains(new Event.AuditEntry(change.operation(), "topic:" + change.topic()))) {
+                report.addCount(HistoryChecker.AUDITED_CHANGES, 1);
+            } else if (lastRestoreNanos < change.startNanos()) {
+                report.addViolation(ViolationKind.LOST_AUDIT_EVENT, change.startNanos(), change.toString());
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.tierlog.systemtests.history.event;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public final class Checksums {
     /** Extends the checksum of a sequence, which starts at 0. A change of any one record checksum changes the result. */
     public static long appendChecksum(long sequenceChecksum, int recordChecksum) {
         return sequenceChecksum * 0x9E3779B97F4A7C15L + recordChecksum;
+    }
+
+    /** Extends the checksum of a scan of the compacted partition. */
+    public static long appendKeyChecksum(long sequenceChecksum, String key, @Nullable String value) {
+        return appendChecksum(sequenceChecksum, Objects.hash(key, value));
     }
 
     private static void addField(CRC32C checksum, byte @Nullable [] field) {

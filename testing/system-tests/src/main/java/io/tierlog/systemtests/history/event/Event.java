@@ -1,5 +1,6 @@
 package io.tierlog.systemtests.history.event;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,4 +208,81 @@ public sealed interface Event {
             long offset,
             @Nullable Failure failure)
             implements Call {}
+
+    /** An operator call was acknowledged, so the audit log must have it. */
+    record AuditedChange(String operation, String topic, long startNanos) implements Event {}
+
+    /** One change in the audit log, which is read after the load. */
+    record AuditEntry(String operation, String resource) implements Event {}
+
+    /** The workloads that have their own topics, and their own partition indexes. */
+    enum Workload {
+        COMPACTED,
+        TRANSACTIONAL
+    }
+
+    /** A {@link Gap} in a partition of a {@link Workload}. */
+    record WorkloadGap(Workload workload, int partition, long startOffset, long endOffset) implements Event {}
+
+    /** An event of the compacted partition, which has one writer. */
+    sealed interface KeyEvent extends Event {
+        long DELETE_RETENTION_MS = 10_000;
+    }
+
+    /** Precedes the send. The record's timestamp is {@code sequence}, which also identifies a tombstone. */
+    record KeyWrite(int sequence, String key, @Nullable String value) implements KeyEvent {}
+
+    /** The outcome of a {@link KeyWrite}. */
+    record KeySend(
+            int sequence,
+            long startNanos,
+            long endNanos,
+            long offset,
+            @Nullable Failure failure) implements Call {}
+
+    /** A complete read from offset 0 to {@code endOffset}, which was the latest offset at its start. */
+    record KeyScan(
+            String client,
+            boolean throughReaders,
+            long startNanos,
+            long endNanos,
+            long endOffset,
+            long[] offsets,
+            int[] sequences,
+            long checksum)
+            implements KeyEvent {
+        public long getFirstOffset() {
+            return offsets.length == 0 ? NONE : offsets[0];
+        }
+    }
+
+    /** An event of the transactions. Each writes one record to each partition, and sends its id as the offset of its client's group. */
+    sealed interface TransactionEvent extends Event {}
+
+    /** Ids are dense and in the order of these events. {@code predecessorId} is the previous transaction of the producer instance. */
+    record TransactionStart(String client, int transactionId, int predecessorId) implements TransactionEvent {}
+
+    /** A send was acknowledged. */
+    record TransactionWrite(int transactionId, int partition, long offset) implements TransactionEvent {}
+
+    /** Precedes the call of {@code commitTransaction}. */
+    record TransactionCommitRequest(int transactionId) implements TransactionEvent {}
+
+    record TransactionCommit(String client, long timeNanos, int transactionId) implements TransactionEvent {}
+
+    /** A call failed, and a new instance replaces the producer. */
+    record TransactionFailure(String client, long timeNanos, Failure failure) implements TransactionEvent {}
+
+    /** A {@code read_committed} consumer received a record. */
+    record TransactionRead(String client, long timeNanos, int partition, long offset, int transactionId)
+            implements TransactionEvent {}
+
+    record TransactionReadEnd(String client, long timeNanos, boolean reachedEnd) implements TransactionEvent {}
+
+    /**
+     * @param allClosed whether the transactions that were left open have been aborted in time
+     * @param allEvicted whether the leaders had no local record when the last consumer started
+     */
+    record TransactionsEnd(long timeNanos, boolean allClosed, boolean allEvicted, Map<String, Long> groupOffsets)
+            implements TransactionEvent {}
 }

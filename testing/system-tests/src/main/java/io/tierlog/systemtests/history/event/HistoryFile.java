@@ -28,7 +28,8 @@ public final class HistoryFile {
     private static final int FORMAT_VERSION = 2;
     private static final int BUFFER_BYTES = 1 << 16;
     private static final ObjectMapper JSON = new ObjectMapper().disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
-    private static final Map<String, Class<?>> EVENT_TYPES = Stream.of(Event.class, Event.Call.class)
+    private static final Map<String, Class<?>> EVENT_TYPES = Stream.of(
+                    Event.class, Event.Call.class, Event.KeyEvent.class, Event.TransactionEvent.class)
             .flatMap(type -> Stream.of(type.getPermittedSubclasses()))
             .filter(Class::isRecord)
             .collect(Collectors.toMap(Class::getSimpleName, type -> type));

@@ -33,6 +33,9 @@ public final class HistoryRecorder implements AutoCloseable {
     private final CompletableFuture<Map<TopicPartition, Long>> finalEndOffsets = new CompletableFuture<>();
     private final CompletableFuture<Map<TopicPartition, Long>> finalRemoteEndOffsets = new CompletableFuture<>();
     private final ConsumerWorkloads consumerWorkloads;
+    private final CompactedWorkload compactedWorkload;
+    private final TransactionalWorkload transactionalWorkload;
+    private final UndoClient undoClient;
     private final List<RecordingGroup> groups = new ArrayList<>();
     private final List<Thread> loadThreads = new ArrayList<>();
     private final List<Thread> liveConsumerThreads = new ArrayList<>();
@@ -50,6 +53,9 @@ public final class HistoryRecorder implements AutoCloseable {
         namePrefix = config.namePrefix();
         context = new RecorderContext(config, writer, partitions);
         consumerWorkloads = new ConsumerWorkloads(context, finalEndOffsets);
+        compactedWorkload = new CompactedWorkload(context, namePrefix);
+        transactionalWorkload = new TransactionalWorkload(context, namePrefix);
+        undoClient = new UndoClient(context, namePrefix);
     }
 
     /** Creates the topics and starts the load. The cluster must be free of faults until this returns. */
@@ -66,6 +72,7 @@ public final class HistoryRecorder implements AutoCloseable {
             HistoryRecorder recorder = new HistoryRecorder(config, new HistoryFile.Writer(file), partitions);
             recorder.startProducers(config.recordsPerSecond());
             recorder.startConsumers(racks);
+            recorder.startWorkloads(racks);
             if (config.readerServers() != null) {
                 recorder.startReaderConsumers(config.readerServers());
             }
@@ -79,11 +86,6 @@ public final class HistoryRecorder implements AutoCloseable {
         }
     }
 
-    /** Adds holds, purges and undeletes, which need Tierlog's operator API and the permission Alter on the cluster. */
-    public void startUndoClient() {
-        loadThreads.add(startThread(UndoClient.CLIENT_ID, new UndoClient(context, namePrefix)::runRounds));
-    }
-
     /** Returns the current time on the clock of the history. */
     public long getTimeNanos() {
         return context.getTimeNanos();
@@ -94,6 +96,14 @@ public final class HistoryRecorder implements AutoCloseable {
         return context.getPartitions();
     }
 
+    /** Returns the partitions of {@code workload} in the order of their indexes in the history. */
+    public List<TopicPartition> getPartitions(Event.Workload workload) {
+        return switch (workload) {
+            case COMPACTED -> List.of(compactedWorkload.getPartition());
+            case TRANSACTIONAL -> transactionalWorkload.getPartitions();
+        };
+    }
+
     /** Makes the clients use one more partition, which the caller must create at once. */
     public TopicPartition addPartition() {
         context.addPartition(RecorderTopics.getNextPartition(namePrefix, context.getPartitions()));
@@ -102,7 +112,7 @@ public final class HistoryRecorder implements AutoCloseable {
 
     /** Waits until each partition has acknowledged another record, or for two minutes. */
     public void waitForWrites() throws InterruptedException {
-        BooleanSupplier hasTimedOut = startTimer(RecorderContext.COMPLETION_TIMEOUT);
+        BooleanSupplier hasTimedOut = context.startTimer(RecorderContext.COMPLETION_TIMEOUT);
         long[] endOffsets = IntStream.range(0, getPartitions().size())
                 .mapToLong(context::getAcknowledgedEndOffset)
                 .toArray();
@@ -119,11 +129,14 @@ public final class HistoryRecorder implements AutoCloseable {
     }
 
     /** Ends the load, reads everything once more and completes the history. All faults must have ended. */
-    public void finishRecording() throws IOException, InterruptedException {
+    public void finishRecording() throws IOException, ExecutionException, InterruptedException {
         context.writeEvent(new Event.LoadEnd(context.getTimeNanos()));
         context.stopLoad();
         joinThreads(loadThreads);
         context.writeEvent(new Event.FinalReadStart(context.getTimeNanos()));
+        transactionalWorkload.finishWorkload();
+        compactedWorkload.scanUntilCompacted();
+        undoClient.readAuditLog();
         try (RecordingAdmin admin = new RecordingAdmin(context, "final-admin")) {
             finalEndOffsets.complete(queryAllOffsets(admin, QueryKind.LATEST));
             Map<TopicPartition, Long> remoteEndOffsets = queryAllOffsets(admin, QueryKind.LATEST_TIERED);
@@ -135,7 +148,7 @@ public final class HistoryRecorder implements AutoCloseable {
                 queryAllOffsets(admin, kind);
             }
             for (RecordingGroup group : groups) {
-                BooleanSupplier hasTimedOut = startTimer(RecorderContext.COMPLETION_TIMEOUT);
+                BooleanSupplier hasTimedOut = context.startTimer(RecorderContext.COMPLETION_TIMEOUT);
                 while (!admin.fetchCommits(group.getName()) && !hasTimedOut.getAsBoolean()) {
                     Thread.sleep(100);
                 }
@@ -151,6 +164,7 @@ public final class HistoryRecorder implements AutoCloseable {
         context.stopLoad();
         finalEndOffsets.complete(Map.of());
         finalRemoteEndOffsets.complete(Map.of());
+        transactionalWorkload.cancelReads();
         loadThreads.forEach(Thread::interrupt);
         writer.close();
     }
@@ -195,9 +209,30 @@ public final class HistoryRecorder implements AutoCloseable {
         }
     }
 
+    private void startWorkloads(List<String> racks) {
+        loadThreads.add(startThread(UndoClient.CLIENT_ID, undoClient::runRounds));
+        loadThreads.add(startThread("key-writer", compactedWorkload::writeKeys));
+        for (String name : transactionalWorkload.getProducerNames()) {
+            loadThreads.add(startThread(name, () -> transactionalWorkload.repeatProducers(name)));
+        }
+        startWorkloadConsumers("leader", Map.of());
+        if (!racks.isEmpty()) {
+            startWorkloadConsumers("rack", Map.of("client.rack", racks.getFirst()));
+        }
+    }
+
+    private void startWorkloadConsumers(String source, Map<String, String> overrides) {
+        String scanner = "keys-" + source;
+        String consumer = "transactions-" + source;
+        loadThreads.add(startThread(scanner, () -> compactedWorkload.repeatScans(scanner, overrides)));
+        liveConsumerThreads.add(
+                startThread(consumer, () -> transactionalWorkload.readTransactions(consumer, overrides)));
+    }
+
     private void startReaderConsumers(String readerServers) {
         ConsumerWorkloads workloads = new ConsumerWorkloads(context, finalRemoteEndOffsets);
         Map<String, String> overrides = Map.of("bootstrap.servers", readerServers);
+        startWorkloadConsumers("reader", overrides);
         liveConsumerThreads.add(
                 startThread("reader", () -> workloads.readAllPartitions("reader", Role.READER_CONSUMER, overrides)));
         loadThreads.add(startThread("reader-replay", () -> workloads.replayRandomRanges("reader-replay", overrides)));
@@ -208,14 +243,14 @@ public final class HistoryRecorder implements AutoCloseable {
         RecordingGroup group = new RecordingGroup(context, namePrefix + "-" + protocol, protocol);
         groups.add(group);
         CompletableFuture<BooleanSupplier> completionTimer =
-                finalEndOffsets.thenApply(_ -> startTimer(RecorderContext.COMPLETION_TIMEOUT));
+                finalEndOffsets.thenApply(_ -> context.startTimer(RecorderContext.COMPLETION_TIMEOUT));
         liveConsumerThreads.add(startThread(
                 group.getName(),
                 () -> group.runMember(() -> consumerWorkloads.hasReachedFinalOffsets(group.getHighestPositions())
                         || completionTimer.getNow(() -> false).getAsBoolean())));
         loadThreads.add(startThread(group.getName() + "-rejoining", () -> {
             while (context.isLoadRunning()) {
-                BooleanSupplier hasExpired = startTimer(SHORT_LIFETIME.multipliedBy(2));
+                BooleanSupplier hasExpired = context.startTimer(SHORT_LIFETIME.multipliedBy(2));
                 group.runMember(() -> hasExpired.getAsBoolean() || !context.isLoadRunning());
             }
         }));
@@ -264,17 +299,12 @@ public final class HistoryRecorder implements AutoCloseable {
     private Map<TopicPartition, Long> queryAllOffsets(RecordingAdmin admin, QueryKind kind)
             throws InterruptedException {
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        BooleanSupplier hasTimedOut = startTimer(RecorderContext.COMPLETION_TIMEOUT);
+        BooleanSupplier hasTimedOut = context.startTimer(RecorderContext.COMPLETION_TIMEOUT);
         while (offsets.size() < context.getPartitions().size() && !hasTimedOut.getAsBoolean()) {
             offsets.putAll(admin.queryOffsets(kind, Event.NONE));
             Thread.sleep(100);
         }
         return offsets;
-    }
-
-    private BooleanSupplier startTimer(Duration timeout) {
-        long deadlineNanos = context.getTimeNanos() + timeout.toNanos();
-        return () -> context.getTimeNanos() > deadlineNanos;
     }
 
     private Thread startThread(String name, ClientTask task) {

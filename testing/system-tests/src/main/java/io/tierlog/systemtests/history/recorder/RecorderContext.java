@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -76,6 +77,16 @@ final class RecorderContext {
             // A client library would only log an exception from a callback.
             reportRecorderFailure(failure);
         }
+    }
+
+    void writeFailedPoll(String client, long pollStartNanos, Throwable exception) {
+        writeEvent(new Event.FailedPoll(client, pollStartNanos, getTimeNanos(), describeFailure(exception)));
+    }
+
+    /** Returns a test of whether {@code timeout} has elapsed. */
+    BooleanSupplier startTimer(Duration timeout) {
+        long deadlineNanos = getTimeNanos() + timeout.toNanos();
+        return () -> getTimeNanos() > deadlineNanos;
     }
 
     void reportRecorderFailure(Throwable failure) {

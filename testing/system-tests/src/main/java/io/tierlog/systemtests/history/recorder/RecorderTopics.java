@@ -30,7 +30,8 @@ final class RecorderTopics {
 
     static List<Partition> createTopics(Admin admin, String namePrefix)
             throws ExecutionException, InterruptedException {
-        List<NewTopic> newTopics = new ArrayList<>();
+        List<NewTopic> newTopics = new ArrayList<>(TransactionalWorkload.describeTopics(namePrefix));
+        newTopics.add(CompactedWorkload.describeTopic(namePrefix));
         List<Partition> partitions = new ArrayList<>();
         for (Topic topic : TOPICS) {
             String name = namePrefix + "-" + topic.suffix();

@@ -1,7 +1,9 @@
 package io.tierlog.systemtests.history.recorder;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.AuditEvent;
 import io.tierlog.metadata.Hold;
+import io.tierlog.server.operator.AuditEvents;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
@@ -67,6 +69,33 @@ final class UndoClient {
         }
     }
 
+    /** Writes the changes in the audit log to the history. */
+    void readAuditLog() throws IOException {
+        // Read first: an event leaves the metadata only after its object is in the bucket.
+        writeAuditEntries(operator.sendRequest(new OperatorRequest.ReadRecentAuditEvents()));
+        String continuationToken = null;
+        do {
+            var page = operator.sendRequest(new OperatorRequest.ListAuditObjects(0, Long.MAX_VALUE, continuationToken));
+            for (String name : page.names()) {
+                writeAuditEntries(operator.sendRequest(new OperatorRequest.ReadAuditObject(name)));
+            }
+            continuationToken = page.continuationToken();
+        } while (continuationToken != null);
+    }
+
+    private void writeAuditEntries(AuditEvents page) {
+        page.events().stream()
+                .map(AuditEvent::action)
+                .filter(action -> !action.denied())
+                .forEach(action -> context.writeEvent(new Event.AuditEntry(action.operation(), action.resource())));
+    }
+
+    private void sendAuditedRequest(String topic, OperatorRequest<?> request) throws IOException {
+        long startNanos = context.getTimeNanos();
+        operator.sendRequest(request);
+        context.writeEvent(new Event.AuditedChange(request.getClass().getSimpleName(), topic, startNanos));
+    }
+
     private void runRound(Admin admin, TopicPartition partition)
             throws IOException, ExecutionException, InterruptedException {
         String topic = partition.topic();
@@ -75,14 +104,16 @@ final class UndoClient {
                 .get();
         writeRecords(partition);
         long startNanos = context.getTimeNanos();
-        operator.sendRequest(new OperatorRequest.CreateHold(
-                topic, new Hold(topic, Integer.toString(HOLD_OFFSET), List.of(), HOLD_OFFSET)));
+        sendAuditedRequest(
+                topic,
+                new OperatorRequest.CreateHold(
+                        topic, new Hold(topic, Integer.toString(HOLD_OFFSET), List.of(), HOLD_OFFSET)));
         Thread.sleep(STEP_INTERVAL);
         attemptHeldRemoval(topic, startNanos, deleteRecords(admin, partition, HOLD_OFFSET + 1));
         attemptHeldRemoval(topic, startNanos, admin.deleteTopics(List.of(topic)).all());
         deleteRecords(admin, partition, PURGED_END_OFFSET).get();
-        operator.sendRequest(new OperatorRequest.PurgeTopic(topic));
-        operator.sendRequest(new OperatorRequest.DeleteHold(topic));
+        sendAuditedRequest(topic, new OperatorRequest.PurgeTopic(topic));
+        sendAuditedRequest(topic, new OperatorRequest.DeleteHold(topic));
         try {
             deleteRecords(admin, partition, RECORD_COUNT).get();
             admin.deleteTopics(List.of(topic)).all().get();

@@ -1,4 +1,4 @@
-package io.tierlog.systemtests.history;
+package io.tierlog.systemtests.history.checker;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What transactional producers did, and what {@code read_committed} readers received. Each transaction writes one record to
- * each partition, and sends its id as the offset of its group. Thread-safe.
+ * each partition, and sends its id as the offset of its group.
  */
 final class TransactionHistory {
     record Position(int partition, long offset) {}
@@ -41,7 +41,7 @@ final class TransactionHistory {
     private final List<String> readViolations = new ArrayList<>();
 
     /** {@code predecessor} is the previous transaction of the same producer instance. */
-    synchronized Transaction beginTransaction(String groupId, @Nullable Transaction predecessor) {
+    Transaction beginTransaction(String groupId, @Nullable Transaction predecessor) {
         Transaction transaction = new Transaction(transactions.size(), groupId);
         transactions.add(transaction);
         if (predecessor != null) {
@@ -50,32 +50,32 @@ final class TransactionHistory {
         return transaction;
     }
 
-    synchronized void acknowledgeWrite(Transaction transaction, Position position) {
+    void acknowledgeWrite(Transaction transaction, Position position) {
         transaction.acknowledgedOffsets.put(position.partition(), position.offset());
     }
 
     /** Every write of {@code transaction} must have been acknowledged. */
-    synchronized void requestCommit(Transaction transaction) {
+    void requestCommit(Transaction transaction) {
         transaction.commitRequested = true;
     }
 
-    synchronized void acknowledgeCommit(Transaction transaction) {
+    void acknowledgeCommit(Transaction transaction) {
         transaction.commitAcknowledged = true;
     }
 
-    synchronized long countCommits() {
+    long countCommits() {
         return transactions.stream()
                 .filter(transaction -> transaction.commitAcknowledged)
                 .count();
     }
 
-    synchronized long countAbortsWithRecords() {
+    long countAbortsWithRecords() {
         return transactions.stream()
                 .filter(transaction -> !transaction.commitRequested && !transaction.acknowledgedOffsets.isEmpty())
                 .count();
     }
 
-    synchronized void addRead(String readerName, Position position, int transactionId) {
+    void addRead(String readerName, Position position, int transactionId) {
         idsByReader.computeIfAbsent(readerName, _ -> new HashMap<>()).put(position, transactionId);
         if (!transactions.get(transactionId).commitRequested) {
             readViolations.add("reader=%s got %s of the open or aborted transactionId=%d"
@@ -84,7 +84,7 @@ final class TransactionHistory {
     }
 
     /** Returns the contradictions, once no transaction is open and each of {@code readerNames} has read to the end. */
-    synchronized List<String> findViolations(List<String> readerNames, Map<String, Long> groupOffsets, Losses losses) {
+    List<String> findViolations(List<String> readerNames, Map<String, Long> groupOffsets, Losses losses) {
         List<String> violations = new ArrayList<>(readViolations);
         Set<Integer> committedIds = new TreeSet<>();
         idsByReader.values().forEach(ids -> committedIds.addAll(ids.values()));

@@ -1,10 +1,10 @@
-package io.tierlog.systemtests.history;
+package io.tierlog.systemtests.history.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.systemtests.history.TransactionHistory.Losses;
-import io.tierlog.systemtests.history.TransactionHistory.Position;
-import io.tierlog.systemtests.history.TransactionHistory.Transaction;
+import io.tierlog.systemtests.history.checker.TransactionHistory.Losses;
+import io.tierlog.systemtests.history.checker.TransactionHistory.Position;
+import io.tierlog.systemtests.history.checker.TransactionHistory.Transaction;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
