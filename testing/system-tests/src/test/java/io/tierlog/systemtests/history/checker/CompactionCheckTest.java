@@ -51,7 +51,7 @@ class CompactionCheckTest {
         }
 
         check.checkEvent(
-                new Event.KeyScan("scanner", false, 3, 4, scan.length(), offsets, sequences, checksum + checksumError));
+                new Event.KeyScan("scanner", false, 100, 200, scan.length(), offsets, sequences, checksum + checksumError));
         check.checkCompletion();
 
         if (expectedKind == null) {
