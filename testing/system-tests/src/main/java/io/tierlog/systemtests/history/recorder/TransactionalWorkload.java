@@ -54,9 +54,12 @@ final class TransactionalWorkload {
 
     static List<NewTopic> describeTopics(String namePrefix) {
         String name = namePrefix + "-transactional";
+        NewTopic compactedTopic = CompactedWorkload.describeTopic(name);
+        Map<String, String> compactedSettings = new HashMap<>(compactedTopic.configs());
+        compactedSettings.put("local.retention.ms", "1000");
         return List.of(
                 new NewTopic(name, 3, (short) 3).configs(Map.of("segment.ms", "1000", "local.retention.ms", "1000")),
-                CompactedWorkload.describeTopic(name));
+                compactedTopic.configs(compactedSettings));
     }
 
     List<TopicPartition> getPartitions() {
