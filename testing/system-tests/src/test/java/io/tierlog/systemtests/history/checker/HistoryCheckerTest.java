@@ -37,6 +37,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -518,6 +519,47 @@ class HistoryCheckerTest {
         addCommit(3, null);
         addCommitFetch(1);
         assertViolations(LOST_COMMIT);
+    }
+
+    @Test
+    void reportsTheRemovalOfHeldRecords() throws IOException {
+        events.add(new Event.HeldRemoval("topic", advanceTime(), advanceTime(), false));
+        assertViolations();
+        events.add(new Event.HeldRemoval("topic", advanceTime(), advanceTime(), true));
+        assertViolations(ViolationKind.UNJUSTIFIED_DELETION);
+    }
+
+    @Test
+    void reportsAnUndeleteOfTooFewOrTooManyRecords() throws IOException {
+        events.add(new Event.Undelete("topic", advanceTime(), advanceTime(), 1, 3, new long[] {1, 2}));
+        assertViolations();
+        events.add(new Event.Undelete("topic", advanceTime(), advanceTime(), 1, 3, new long[] {0, 1}));
+        assertViolations(ViolationKind.LOST_RECORD, ViolationKind.EARLIEST_OFFSET_TOO_LOW);
+    }
+
+    @Test
+    void reportsAChangeThatTheAuditLogLacks() throws IOException {
+        events.add(new Event.AuditedChange("CreateHold", "topic", advanceTime()));
+        events.add(new Event.AuditEntry("CreateHold", "topic:other"));
+        assertViolations(ViolationKind.LOST_AUDIT_EVENT);
+        events.add(new Event.AuditEntry("CreateHold", "topic:topic"));
+        assertViolations();
+    }
+
+    @Test
+    void reportsATransactionThatIsInvisibleOrStaysOpen() throws IOException {
+        events.add(new Event.TransactionStart("producer", 0, NONE));
+        events.add(new Event.TransactionWrite(0, 0, 5));
+        events.add(new Event.TransactionCommitRequest(0));
+        events.add(new Event.TransactionCommit("producer", advanceTime(), 0));
+        events.add(new Event.TransactionRead("first", advanceTime(), 0, 5, 0));
+        events.add(new Event.TransactionReadEnd("first", advanceTime(), true));
+        events.add(new Event.TransactionsEnd(advanceTime(), true, true, Map.of("producer", 0L)));
+        assertViolations();
+        events.add(new Event.TransactionReadEnd("second", advanceTime(), true));
+        assertViolations(ViolationKind.NON_ATOMIC_TRANSACTION);
+        events.add(new Event.TransactionsEnd(advanceTime(), false, true, Map.of("producer", 0L)));
+        assertViolations(ViolationKind.NON_ATOMIC_TRANSACTION, ViolationKind.NO_PROGRESS);
     }
 
     /** One disk survives with {@code storedRecordIds} from offset 0 on. */
