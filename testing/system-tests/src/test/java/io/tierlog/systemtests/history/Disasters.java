@@ -174,11 +174,33 @@ final class Disasters {
         target.waitForRecovery();
         recorder.waitForWrites();
         long startNanos = recorder.getTimeNanos();
-        NodeName[] controllers = cluster.listNodes(Kind.CONTROLLER);
-        NodeName[] nodes = Stream.concat(Stream.of(controllers), Stream.of(cluster.listNodes(Kind.BROKER)))
-                .toArray(NodeName[]::new);
-        cluster.killNodes(nodes);
-        cluster.eraseNodes(controllers);
+        cluster.killNodes(listNodesWithDisks());
+        cluster.eraseNodes(cluster.listNodes(Kind.CONTROLLER));
+        restoreAndStartNodes();
+        target.excludeTimeSince(startNanos);
+        target.waitForRecovery();
+        cluster.runCommand("enable-deletion").requireSuccess();
+    }
+
+    /** Erases the disks of all controllers and brokers at once, restores the cluster and recovers the partitions. */
+    void eraseAllNodes() throws Exception {
+        cluster.getStoreFaults().setRules();
+        target.waitForRecovery();
+        enableRemoteAcknowledgements();
+        // A restore loses the partitions that no snapshot and no disk has.
+        cluster.runCommand("flush").requireSuccess();
+        Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
+        Thread.sleep(5000);
+        recorder.writeEvent(new Event.HealthyKill(recorder.getTimeNanos()));
+        long startNanos = recorder.getTimeNanos();
+        cluster.eraseNodes(listNodesWithDisks());
+        recordSurvivors(partitionIndexes, cluster.listNodes(Kind.BROKER));
+        restoreAndStartNodes();
+        recoverPartitions(startNanos);
+        cluster.runCommand("enable-deletion").requireSuccess();
+    }
+
+    private void restoreAndStartNodes() throws Exception {
         cluster.getStoreFaults().setRules();
         Programs.runTierlog(
                         "restore",
@@ -186,31 +208,39 @@ final class Disasters {
                         cluster.getDirectory().getPath().toString())
                 .requireSuccess();
         recorder.writeEvent(new Event.Restore(recorder.getTimeNanos()));
-        target.startNodes(nodes);
-        target.excludeTimeSince(startNanos);
-        target.waitForRecovery();
-        cluster.runCommand("enable-deletion").requireSuccess();
+        target.startNodes(listNodesWithDisks());
     }
 
-    /** Sets {@code remote.ack.enable} on the topic whose segments close least often, and returns its first partition. */
+    private NodeName[] listNodesWithDisks() throws IOException {
+        return Stream.concat(Stream.of(cluster.listNodes(Kind.CONTROLLER)), Stream.of(cluster.listNodes(Kind.BROKER)))
+                .toArray(NodeName[]::new);
+    }
+
+    /** Sets {@code remote.ack.enable} on the transactions' topics and on the topic whose segments close least often, and returns the latter's first partition. */
     private TopicPartition enableRemoteAcknowledgements() throws Exception {
         List<TopicPartition> partitions = recorder.getPartitions().stream()
                 .filter(partition -> partition.topic().endsWith("-cached"))
                 .toList();
         if (!hasRemoteAcknowledgements) {
             hasRemoteAcknowledgements = true;
-            String topic = partitions.getFirst().topic();
-            cluster.getClients()
-                    .getAdmin()
-                    .incrementalAlterConfigs(Map.of(
-                            new ConfigResource(ConfigResource.Type.TOPIC, topic),
-                            List.of(new AlterConfigOp(
-                                    new ConfigEntry("remote.ack.enable", "true"), AlterConfigOp.OpType.SET))))
-                    .all()
-                    .get();
-            // Each leader applies a later entry of the metadata log before its flush ends.
-            recorder.waitForWrites();
-            cluster.getClients().flushTopic(topic);
+            for (String topic : Stream.concat(
+                            partitions.stream(), recorder.getPartitions(Event.Workload.TRANSACTIONAL).stream())
+                    .map(TopicPartition::topic)
+                    .distinct()
+                    .toList()) {
+                cluster.getClients()
+                        .getAdmin()
+                        .incrementalAlterConfigs(Map.of(
+                                new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                                List.of(new AlterConfigOp(
+                                        new ConfigEntry("remote.ack.enable", "true"), AlterConfigOp.OpType.SET))))
+                        .all()
+                        .get();
+                // Each leader applies a later entry of the metadata log before its flush ends.
+                recorder.waitForWrites();
+                cluster.getClients().flushTopic(topic);
+            }
+            recorder.writeEvent(new Event.TransactionRemoteAckStart());
             partitions.forEach(partition -> recorder.writeEvent(
                     new Event.RemoteAckStart(recorder.getPartitions().indexOf(partition), recorder.getTimeNanos())));
         }

@@ -80,6 +80,7 @@ abstract class HistoryFixture {
                 HistoryChecker.checkHistory(file, HistoryChecker.DEFAULT_MAX_STALL, faults.getExcludedIntervals());
         System.out.println(report.formatText());
         assertThat(report.getViolationKinds()).as(report.formatText()).isEmpty();
+        cluster.runCommand("verify").requireSuccess();
         for (String counter : List.of(
                 HistoryChecker.LEADER_CHANGES,
                 HistoryChecker.REMOTE_READS,

@@ -64,7 +64,8 @@ final class RandomFaults {
         ROLL_BACK_ALL_DISKS,
         RESTORE_AFTER_REASSIGNMENT,
         ERASE_ALL_DISKS,
-        ERASE_ALL_DISKS_UNDER_STORE_ERRORS
+        ERASE_ALL_DISKS_UNDER_STORE_ERRORS,
+        ERASE_ALL_NODES
     }
 
     private final TestCluster cluster;
@@ -162,6 +163,7 @@ final class RandomFaults {
                 disasters.eraseAllDisks(
                         brokers.toArray(NodeName[]::new),
                         createStoreErrorRules().toArray(FaultRule[]::new));
+            case ERASE_ALL_NODES -> disasters.eraseAllNodes();
             case ROLL_BACK_ALL_DISKS -> disasters.rollBackDisks(brokers.toArray(NodeName[]::new));
             case RESTORE_AFTER_REASSIGNMENT ->
                 disasters.restoreControllers(() -> {

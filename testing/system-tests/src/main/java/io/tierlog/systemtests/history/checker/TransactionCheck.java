@@ -28,6 +28,7 @@ final class TransactionCheck {
                 transactions.add(history.beginTransaction(
                         start.client(),
                         start.predecessorId() == Event.NONE ? null : transactions.get(start.predecessorId())));
+            case Event.TransactionRemoteAckStart _ -> history.startRemoteAcknowledgements();
             case Event.TransactionWrite write ->
                 history.acknowledgeWrite(
                         transactions.get(write.transactionId()), new Position(write.partition(), write.offset()));

@@ -39,6 +39,12 @@ final class TransactionHistory {
     private final List<Transaction> transactions = new ArrayList<>();
     private final Map<String, Map<Position, Integer>> idsByReader = new HashMap<>();
     private final List<String> readViolations = new ArrayList<>();
+    private int firstRemoteAckId = Integer.MAX_VALUE;
+
+    /** No lost tail may affect the transactions that begin from now on. */
+    void startRemoteAcknowledgements() {
+        firstRemoteAckId = transactions.size();
+    }
 
     /** {@code predecessor} is the previous transaction of the same producer instance. */
     Transaction beginTransaction(String groupId, @Nullable Transaction predecessor) {
@@ -123,17 +129,23 @@ final class TransactionHistory {
                 .map(transactions::get)
                 .collect(Collectors.toMap(
                         transaction -> transaction.groupId, transaction -> (long) transaction.id, Math::max));
-        if (!losses.hasLostTail() && !groupOffsets.equals(expectedOffsets)) {
+        if (expectedOffsets.values().stream().noneMatch(id -> mayBeLost(id, losses))
+                && !groupOffsets.equals(expectedOffsets)) {
             violations.add("The groups have offsets=%s, expected %s".formatted(groupOffsets, expectedOffsets));
         }
         return violations;
     }
 
+    private boolean mayBeLost(long transactionId, Losses losses) {
+        return losses.hasLostTail() && transactionId < firstRemoteAckId;
+    }
+
     /** After a lost tail, the successor's record proves that the marker has survived, if no gap lies before that record. */
-    private static boolean mustBeVisible(Transaction transaction, Position position, Losses losses) {
+    private boolean mustBeVisible(Transaction transaction, Position position, Losses losses) {
         Long nextOffset = transaction.successor == null
                 ? null
                 : transaction.successor.acknowledgedOffsets.get(position.partition());
-        return !losses.hasLostTail() || (nextOffset != null && !losses.hasGap().test(position, nextOffset));
+        return !mayBeLost(transaction.id, losses)
+                || (nextOffset != null && !losses.hasGap().test(position, nextOffset));
     }
 }

@@ -262,6 +262,9 @@ public sealed interface Event {
     /** Ids are dense and in the order of these events. {@code predecessorId} is the previous transaction of the producer instance. */
     record TransactionStart(String client, int transactionId, int predecessorId) implements TransactionEvent {}
 
+    /** Every broker has applied {@code remote.ack.enable=true} to the topics of the later transactions. */
+    record TransactionRemoteAckStart() implements TransactionEvent {}
+
     /** A send was acknowledged. */
     record TransactionWrite(int transactionId, int partition, long offset) implements TransactionEvent {}
 

@@ -41,6 +41,8 @@ final class RecorderTopics {
                             "2",
                             "remote.storage.enable",
                             "true",
+                            "compression.type",
+                            topic.equals(TRIMMED) ? "zstd" : "producer",
                             "segment.ms",
                             "30000",
                             "segment.bytes",

@@ -50,8 +50,8 @@ class CompactionCheckTest {
                     checksum, WRITES.get(sequence).key(), WRITES.get(sequence).value());
         }
 
-        check.checkEvent(
-                new Event.KeyScan("scanner", false, 100, 200, scan.length(), offsets, sequences, checksum + checksumError));
+        check.checkEvent(new Event.KeyScan(
+                "scanner", false, 100, 200, scan.length(), offsets, sequences, checksum + checksumError));
         check.checkCompletion();
 
         if (expectedKind == null) {

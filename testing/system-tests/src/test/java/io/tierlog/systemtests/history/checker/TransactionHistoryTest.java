@@ -71,6 +71,18 @@ class TransactionHistoryTest {
                 .contains("open or aborted");
     }
 
+    @Test
+    void acceptsNoLossWithRemoteAcknowledgements() {
+        history.startRemoteAcknowledgements();
+        history.requestCommit(writeTransaction(null));
+        addReads(0, "0");
+
+        assertThat(history.findViolations(READER_NAMES, Map.of(), new Losses(true, (_, _) -> true)))
+                .satisfiesExactly(
+                        violation -> assertThat(violation).contains("lacks Position[partition=1"),
+                        violation -> assertThat(violation).contains("expected {group=0}"));
+    }
+
     private Transaction writeTransaction(Transaction predecessor) {
         Transaction transaction = history.beginTransaction("group", predecessor);
         history.acknowledgeWrite(transaction, new Position(0, transaction.id));
