@@ -63,7 +63,8 @@ final class ProgressCheck {
                 recordSuccess(new Activity("KeyScan", scan.client(), ALL_PARTITIONS), scan.endNanos());
             case Event.TransactionCommit commit ->
                 recordSuccess(new Activity("TransactionCommit", commit.client(), ALL_PARTITIONS), commit.timeNanos());
-            case Event.TransactionRead read ->
+            case Event.TransactionRead read
+            when !read.client().equals(Event.TransactionEvent.FINAL_CLIENT) ->
                 recordSuccess(
                         new Activity("TransactionRead", read.client(), Integer.toString(read.partition())),
                         read.timeNanos());

@@ -257,7 +257,10 @@ public sealed interface Event {
     }
 
     /** An event of the transactions. Each writes one record to each partition, and sends its id as the offset of its client's group. */
-    sealed interface TransactionEvent extends Event {}
+    sealed interface TransactionEvent extends Event {
+        /** The consumer that starts after the load, when the leaders have no local record. */
+        String FINAL_CLIENT = "transactions-cold";
+    }
 
     /** Ids are dense and in the order of these events. {@code predecessorId} is the previous transaction of the producer instance. */
     record TransactionStart(String client, int transactionId, int predecessorId) implements TransactionEvent {}

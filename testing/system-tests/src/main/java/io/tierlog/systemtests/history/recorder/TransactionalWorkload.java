@@ -136,7 +136,7 @@ final class TransactionalWorkload {
             finalEndOffsets.complete(listOffsets(admin, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED));
             boolean allEvicted =
                     waitForLatestOffsets(admin, OffsetSpec.earliestLocal(), RecorderContext.COMPLETION_TIMEOUT);
-            readTransactions("transactions-cold", Map.of());
+            readTransactions(Event.TransactionEvent.FINAL_CLIENT, Map.of());
             context.writeEvent(
                     new Event.TransactionsEnd(context.getTimeNanos(), allClosed, allEvicted, fetchGroupOffsets()));
         }
