@@ -20,4 +20,9 @@ public final class DamageEvidence {
         }
         return equalFailureCount >= REQUIRED_FAILURE_COUNT;
     }
+
+    /** Returns how often the latest damage has been seen again. */
+    int getRepetitionCount() {
+        return Math.max(0, equalFailureCount - 1);
+    }
 }

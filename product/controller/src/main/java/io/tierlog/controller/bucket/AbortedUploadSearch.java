@@ -9,16 +9,15 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.FooterSearch;
 import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.objectformat.ReadAttempts;
 import io.tierlog.objectstore.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** Finds the complete objects among the aborted uploads of a partition, before a recovery gives their offsets up. */
 final class AbortedUploadSearch {
-    /** One response proves no damage. */
     private static final int MAX_ATTEMPTS = 4;
 
     private final EventLoop loop;
@@ -53,12 +52,7 @@ final class AbortedUploadSearch {
     }
 
     private CompletableFuture<Optional<RemoteSegment>> findSegment(String key) {
-        AtomicInteger attemptCount = new AtomicInteger();
-        return Futures.retryOperation(
-                        loop,
-                        backoffFactory.get(),
-                        () -> readEntry(key),
-                        _ -> attemptCount.incrementAndGet() < MAX_ATTEMPTS)
+        return ReadAttempts.retryRead(loop, backoffFactory.get(), MAX_ATTEMPTS, () -> readEntry(key))
                 .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof CorruptDataException
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(error));

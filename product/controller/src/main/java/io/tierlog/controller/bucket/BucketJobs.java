@@ -87,7 +87,7 @@ public final class BucketJobs {
                 generationCheck,
                 backoffFactory.get(),
                 publisher::getPublishedIndex);
-        this.monitor = new BucketMonitor(loop, worker, store, generationCheck, publisher);
+        this.monitor = new BucketMonitor(loop, worker, store, generationCheck, publisher, backoffFactory);
         this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
 

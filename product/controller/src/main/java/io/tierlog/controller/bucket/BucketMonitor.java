@@ -1,14 +1,17 @@
 package io.tierlog.controller.bucket;
 
+import io.tierlog.common.Backoff;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Worker;
+import io.tierlog.objectformat.ReadAttempts;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,12 +27,14 @@ public final class BucketMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(BucketMonitor.class);
     private static final Duration MIN_SCRUB_INTERVAL = Duration.ofSeconds(10);
     private static final long SCRUB_BYTES_PER_SECOND = 128 << 10;
+    private static final int MAX_SCRUB_ATTEMPTS = 2;
 
     private final EventLoop loop;
     private final Worker worker;
     private final ObjectStore store;
     private final GenerationCheck generationCheck;
     private final SnapshotPublisher publisher;
+    private final Supplier<Backoff> backoffFactory;
     private @Nullable String failure;
 
     BucketMonitor(
@@ -37,12 +42,14 @@ public final class BucketMonitor {
             Worker worker,
             ObjectStore store,
             GenerationCheck generationCheck,
-            SnapshotPublisher publisher) {
+            SnapshotPublisher publisher,
+            Supplier<Backoff> backoffFactory) {
         this.loop = loop;
         this.worker = worker;
         this.store = store;
         this.generationCheck = generationCheck;
         this.publisher = publisher;
+        this.backoffFactory = backoffFactory;
     }
 
     void start() {
@@ -82,8 +89,12 @@ public final class BucketMonitor {
         List<SnapshotId> snapshots = publisher.getVerifiedSnapshots();
         loop.handleCompletion(
                 CompletableFuture.allOf(snapshots.stream()
-                        .map(id -> store.getObject(id.formatKey())
-                                .thenCompose(content -> worker.submit(() -> id.checkSnapshot(content))))
+                        .map(id -> ReadAttempts.retryRead(
+                                loop,
+                                backoffFactory.get(),
+                                MAX_SCRUB_ATTEMPTS,
+                                () -> store.getObject(id.formatKey())
+                                        .thenCompose(content -> worker.submit(() -> id.checkSnapshot(content)))))
                         .toArray(CompletableFuture<?>[]::new)),
                 _ -> scheduleScrub(),
                 error -> {

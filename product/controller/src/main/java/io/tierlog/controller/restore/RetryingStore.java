@@ -5,6 +5,7 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.controller.bucket.StoreReader;
 import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectformat.ObjectReader.ResponseDecoder;
+import io.tierlog.objectformat.ReadAttempts;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.io.IOException;
@@ -28,12 +29,13 @@ final class RetryingStore implements ObjectReader {
     /** Returns the result of {@code call}, or throws the failure of its last attempt. */
     static <T> T retryCall(Supplier<CompletableFuture<T>> call) throws IOException, InterruptedException {
         Backoff backoff = Backoff.createForStoreCalls(new SplittableRandom());
-        for (int attempt = 1; ; attempt++) {
+        ReadAttempts attempts = new ReadAttempts(MAX_ATTEMPTS);
+        while (true) {
             try {
                 return awaitResult(call.get());
             } catch (ObjectStoreException | CorruptDataException e) {
-                if (attempt == MAX_ATTEMPTS) {
-                    throw e;
+                if (!attempts.recordFailure(e)) {
+                    throw attempts.getFinalFailure(e);
                 }
             }
             Thread.sleep(backoff.computeNextDelay());

@@ -8,13 +8,13 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectformat.ObjectReader.ResponseDecoder;
+import io.tierlog.objectformat.ReadAttempts;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +76,8 @@ public final class HistoryVerifier {
 
     /** Repeats {@code call} for a few seconds, since a single response proves no damage. Completes on the event loop. */
     <T> CompletableFuture<T> retryCall(Supplier<CompletableFuture<T>> call) {
-        AtomicInteger attemptCount = new AtomicInteger();
         return Futures.startOn(
-                loop,
-                () -> Futures.retryOperation(
-                        loop, retryPolicy.createBackoff(), call, _ -> attemptCount.incrementAndGet() < MAX_ATTEMPTS));
+                loop, () -> ReadAttempts.retryRead(loop, retryPolicy.createBackoff(), MAX_ATTEMPTS, call));
     }
 
     /** Returns the size of the object {@code key}, or nothing if it does not exist. */

@@ -14,10 +14,12 @@ import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulatedio.SimulatedNode;
+import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.fault.Operator;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -106,6 +108,17 @@ class SimulatedRecoveryTest extends SimulatedScenarioFixture {
 
     @RepeatedTest(SEED_COUNT)
     void recoveryKeepsACompleteObjectThatWasNeverCommitted() {
+        recoverUncommittedObject(List.of());
+    }
+
+    @RepeatedTest(SEED_COUNT)
+    void recoveryTakesNoSingleCorruptedResponseForDamage() {
+        recoverUncommittedObject(
+                List.of(StoreFault.THROTTLED, StoreFault.THROTTLED, StoreFault.THROTTLED, StoreFault.CORRUPT_RESPONSE));
+    }
+
+    /** The controller's first reads of the object get {@code readFaults}. */
+    private void recoverUncommittedObject(List<StoreFault> readFaults) {
         long endOffset = getLog(leader).getEndOffset();
 
         cluster.callLeader(partitionId, service -> service.flushPartition(partitionId, false, 5_000));
@@ -114,6 +127,11 @@ class SimulatedRecoveryTest extends SimulatedScenarioFixture {
         eraseReplicas();
         simulation.runFor(Duration.ofMinutes(1));
         assertThat(getRemoteLog().endOffset()).isZero();
+        Iterator<StoreFault> faults = readFaults.iterator();
+        store.setFaultInjector(call ->
+                call.operation() == StoreCall.Operation.GET && call.key().endsWith(".segment") && faults.hasNext()
+                        ? faults.next()
+                        : StoreFault.NONE);
 
         recoverPartition();
 

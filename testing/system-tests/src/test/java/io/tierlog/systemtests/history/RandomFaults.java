@@ -180,7 +180,7 @@ final class RandomFaults {
         Stream.of(Fault.CORRUPT_RESPONSE, Fault.TRUNCATE_RESPONSE)
                 .forEach(fault -> rules.add(FaultRule.injectFault(fault)
                         .withMethod("GET")
-                        .withUriPattern("/data/")
+                        .withUriPattern("/(data|tail)/")
                         .withProbability(0.03)));
         return rules;
     }
