@@ -102,14 +102,14 @@ final class TransactionalWorkload {
     /** Reads every partition to its final end offset. */
     void readTransactions(String client, Map<String, ?> overrides) {
         boolean reachedEnd = false;
-        CompletableFuture<BooleanSupplier> completionTimer =
-                finalEndOffsets.thenApply(_ -> context.startTimer(RecorderContext.COMPLETION_TIMEOUT));
+        BooleanSupplier hasStalled = context.startTimer(RecorderContext.COMPLETION_TIMEOUT);
         try (var consumer = createConsumer(client, overrides)) {
             consumer.assign(partitions);
-            while (!reachedEnd && !completionTimer.getNow(() -> false).getAsBoolean()) {
+            while (!reachedEnd && !(finalEndOffsets.isDone() && hasStalled.getAsBoolean())) {
                 long startNanos = context.getTimeNanos();
                 try {
                     for (var record : consumer.poll(Duration.ofMillis(200))) {
+                        hasStalled = context.startTimer(RecorderContext.COMPLETION_TIMEOUT);
                         context.writeEvent(new Event.TransactionRead(
                                 client,
                                 context.getTimeNanos(),
