@@ -14,6 +14,7 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.HistoryVerifier;
 import java.nio.ByteBuffer;
@@ -106,6 +107,36 @@ class CompactionTest {
         assertThat(fixture.leader.logs.getFirst().getStartOffset())
                 .isEqualTo(getState().compactedEndOffset());
         checkVerification();
+    }
+
+    @Test
+    void compactsABacklogOfSmallSegmentsBetweenFrequentLeaderChanges() {
+        TieringConfig tiny = TieringFixture.TINY_CONFIG;
+        // With this memory, no pass ends at the limit of its marks.
+        var compactor = new CompactorConfig(1 << 20, tiny.compactor().passInterval());
+        var config = new TieringConfig(
+                tiny.dataDirectory(),
+                tiny.localCapacityBytes(),
+                tiny.chunkBytes(),
+                tiny.uploads(),
+                tiny.coldReads(),
+                tiny.scrub(),
+                compactor);
+        fixture = new TieringFixture(1, "events", 1, config, "min.cleanable.dirty.ratio=0");
+        for (int segment = 0; segment < 400; segment++) {
+            writeSegment("key=" + segment);
+        }
+        fixture.waitUntilUploaded();
+        // The latency applies to the request and to the response.
+        fixture.store.setLatency(Duration.ofMillis(15), Duration.ofMillis(15));
+
+        fixture.alterSettings("cleanup.policy=compact");
+        for (int change = 0; change < 30; change++) {
+            fixture.simulation.runFor(Duration.ofSeconds(15));
+            fixture.changeEpoch(false);
+        }
+
+        assertThat(getState().cleanEndOffset()).isEqualTo(400);
     }
 
     @Test

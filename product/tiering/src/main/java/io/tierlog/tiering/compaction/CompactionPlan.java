@@ -16,6 +16,8 @@ import java.util.Objects;
  * @param dueTimeMs the cluster time from which a pass is, or may be, due; {@link Long#MAX_VALUE} if that needs a change
  */
 record CompactionPlan(CompactionState state, List<RemoteSegment> entries, long expiredEndOffset, long dueTimeMs) {
+    private static final int MAX_SMALL_DIRTY_ENTRY_COUNT = 64;
+    private static final long MAX_SMALL_PASS_BYTES = 16 << 20;
 
     /** Plans a pass over the {@code chainEntries} that end at or below {@code limitOffset}. */
     static CompactionPlan createPlan(
@@ -57,7 +59,20 @@ record CompactionPlan(CompactionState state, List<RemoteSegment> entries, long e
             }
         }
         return new CompactionPlan(
-                state, entries, state.findExpiredEndOffset(nowMs, config.deleteRetentionMs()), dueTimeMs);
+                state,
+                limitSmallEntries(entries, dirty.size()),
+                state.findExpiredEndOffset(nowMs, config.deleteRetentionMs()),
+                dueTimeMs);
+    }
+
+    /**
+     * A pass takes four sequential GETs for each dirty entry, and a leader change discards it. So a backlog of small entries is
+     * divided among several passes, as long as rewriting the clean entries in each of them is cheap.
+     */
+    private static List<RemoteSegment> limitSmallEntries(List<RemoteSegment> entries, int dirtyCount) {
+        List<RemoteSegment> firstEntries =
+                entries.subList(0, entries.size() - Math.max(0, dirtyCount - MAX_SMALL_DIRTY_ENTRY_COUNT));
+        return sumBytes(firstEntries) <= MAX_SMALL_PASS_BYTES ? firstEntries : entries;
     }
 
     private static long sumBytes(List<RemoteSegment> entries) {
