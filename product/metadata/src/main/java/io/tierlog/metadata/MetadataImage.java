@@ -197,6 +197,13 @@ public record MetadataImage(
     }
 
     /** Also returns a deleted topic that is not purged yet. {@link #topicIdsByName} has no such topic. */
+    /** The offsets topic holds the decisions of the transactions on topics with {@code remote.ack.enable}. */
+    public boolean hasRemoteAcknowledgements(Topic topic) {
+        return topic.name().equals(Topic.OFFSETS_TOPIC_NAME)
+                ? topics.values().stream().anyMatch(other -> other.config().remoteAckEnabled())
+                : topic.config().remoteAckEnabled();
+    }
+
     public @Nullable Topic getTopic(UUID topicId) {
         return topics.get(topicId);
     }

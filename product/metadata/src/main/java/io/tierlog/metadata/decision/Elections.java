@@ -13,7 +13,6 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.TailRecovery;
-import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import java.util.ArrayList;
@@ -215,17 +214,11 @@ final class Elections {
         }
     }
 
-    /** The offsets topic holds the decisions of the transactions on topics with {@code remote.ack.enable}. */
-    private boolean hasRemoteAcknowledgements(Topic topic) {
-        return topic.name().equals(Topic.OFFSETS_TOPIC_NAME)
-                ? entry.getImage().topics().values().stream()
-                        .anyMatch(other -> other.config().remoteAckEnabled())
-                : topic.config().remoteAckEnabled();
-    }
-
     private void electFromReports(PartitionChange change) {
         // Every disk may be rolled back, and only the bucket then shows what was acknowledged.
-        if (hasRemoteAcknowledgements(entry.requireTopic(change.getPartitionId().topicId()))
+        if (entry.getImage()
+                        .hasRemoteAcknowledgements(
+                                entry.requireTopic(change.getPartitionId().topicId()))
                 && (entry.listReports(change.getPartitionId()).isEmpty()
                         || !new TailDecisions(entry).abandonStreams(change.getPartitionId()))) {
             return;

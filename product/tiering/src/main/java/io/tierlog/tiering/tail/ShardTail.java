@@ -124,7 +124,7 @@ public final class ShardTail {
     }
 
     void rewindCursors() {
-        activeCursors.forEach(TailCursor::rewindCollection);
+        cursors.forEach(TailCursor::rewindCollection);
     }
 
     void notifyCursors() {
@@ -162,6 +162,7 @@ public final class ShardTail {
             cursor.notifyListener();
             if (cursor.hasCollectableRecords()) {
                 // These records have already waited for a snapshot, or on the previous leader.
+                cursor.onCommitted();
                 requestUpload(cursor);
             }
         }

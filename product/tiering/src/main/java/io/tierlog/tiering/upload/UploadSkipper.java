@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class UploadSkipper {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(100);
 
+    /** A healthy store has a checkpoint of the offsets topic in a tail object this long after its commit. */
+    private static final Duration CHECKPOINT_UPLOAD_DELAY = Duration.ofSeconds(2);
+
     private final UploadClient client;
     private final TieringInputs replica;
     private final int leaderEpoch;
@@ -35,8 +38,18 @@ final class UploadSkipper {
             return;
         }
         LogPosition obsoleteEnd = uploadsDelayed ? findObsoleteEnd() : null;
-        if (obsoleteEnd != null) {
-            requestSkip(obsoleteEnd);
+        if (obsoleteEnd == null) {
+            return;
+        }
+        requestPending = true;
+        long startOffset = replica.getRemoteLog().endOffset();
+        if (!replica.getTopic().getPolicy().internal()) {
+            requestSkip(startOffset, obsoleteEnd);
+        } else if (replica.getImage().hasRemoteAcknowledgements(replica.getTopic())) {
+            // A skip makes tail objects redundant, although the bucket may lack the superseding checkpoint.
+            finishRequest();
+        } else {
+            replica.getEventLoop().schedule(CHECKPOINT_UPLOAD_DELAY, () -> requestSkip(startOffset, obsoleteEnd));
         }
     }
 
@@ -55,17 +68,20 @@ final class UploadSkipper {
         return end;
     }
 
-    private void requestSkip(LogPosition end) {
-        requestPending = true;
+    private void requestSkip(long startOffset, LogPosition end) {
+        if (replica.isClosed()) {
+            return;
+        }
+        if (replica.getRemoteLog().endOffset() != startOffset) {
+            finishRequest();
+            return;
+        }
         replica.getEventLoop()
                 .handleCompletion(
                         client.sendRequest(
                                 replica.getPartitionId(),
                                 new ControllerRequest.SkipUploads(
-                                        replica.getPartitionId(),
-                                        leaderEpoch,
-                                        replica.getRemoteLog().endOffset(),
-                                        end)),
+                                        replica.getPartitionId(), leaderEpoch, startOffset, end)),
                         _ -> finishRequest(),
                         _ -> finishRequest());
     }

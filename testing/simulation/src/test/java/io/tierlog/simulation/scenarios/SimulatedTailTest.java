@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
+import io.tierlog.simulation.client.SimulatedCommitter;
 import io.tierlog.simulation.client.SimulatedProducer;
+import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.fault.Operator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -139,6 +143,65 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         // The checker rejects an acknowledgement inside a gap.
         simulation.runUntil(producer::isIdle);
         verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void leavesNoHoleIfTheStreamIsReplacedBeforeTheFirstCommitOfALeader() {
+        startCluster();
+        cluster.createTopic("wide", 3, Map.of())
+                .forEach(id -> new SimulatedProducer(cluster, checker.getHistory(id), true)
+                        .startProducing(Duration.ofMillis(200)));
+        simulation.runFor(RECOVERY_POINT);
+        // Every broker repeats a write, so the blocks that it collects afterwards stay pending.
+        refuseUploads("tail/", "data/");
+        producer.produceBatches(5);
+        simulation.runFor(RECOVERY_POINT);
+        List<SimulatedBroker> followers = List.of(firstFollower, secondFollower);
+        followers.forEach(SimulatedScenarioFixture::stallWal);
+        leader.getNode().crash();
+        simulation.runFor(Duration.ofMillis(500));
+        simulation.await(cluster.connectToBroker(firstFollower.getBrokerId())
+                .callBroker(
+                        _ -> firstFollower
+                                .findReadyBroker()
+                                .getControllerClient()
+                                .sendRequest(new ControllerRequest.PurgeTopic(partitionId.topicId())),
+                        Duration.ofSeconds(1)));
+        simulation.runFor(Duration.ofMillis(500));
+        refuseUploads("data/");
+        simulation.runFor(Duration.ofSeconds(4));
+        followers.forEach(broker -> broker.getNode().resumeWorkers());
+        producer.produceBatches(5);
+        simulation.runFor(RECOVERY_POINT);
+
+        checker.getTailCheck()
+                .checkAcknowledgement(partitionId, checker.getCommits(partitionId), getCommittedEndOffset());
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void keepsTheUploadedCoordinatorStateThroughAnOutageWithRemoteAcknowledgements() {
+        startWithRemoteAcknowledgements();
+        partitionId = cluster.createTopic(
+                        Topic.OFFSETS_TOPIC_NAME, 1, Map.of("segment.ms", "5000", "retention.ms", "-1"))
+                .getFirst();
+        checker.getHistory(partitionId).allowDeletionBelow(Long.MAX_VALUE);
+        refuseUploads("data/");
+        new SimulatedCommitter(cluster, checker, partitionId, "events", "billing").startCommitting();
+        simulation.runFor(Duration.ofSeconds(1));
+        long requiredEndOffset = getCommittedEndOffset();
+        simulation.runFor(RECOVERY_POINT);
+        store.setOutage(true);
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(getRemoteLog().supersededOffset()).isGreaterThan(requiredEndOffset);
+
+        eraseBrokers(false);
+        store.clearFaults();
+        store.setOutage(false);
+        recoverPartition();
+
+        assertThat(requiredEndOffset)
+                .isPositive()
+                .isLessThanOrEqualTo(getRemoteLog().gaps().getFirst().startOffset());
     }
 
     @RepeatedTest(SEED_COUNT / 2)
@@ -271,6 +334,15 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
     private void startWithRemoteAcknowledgements() {
         startCluster();
         changeSetting("remote.ack.enable", "true");
+    }
+
+    /** Fails the writes of objects, except seals, whose keys start with one of {@code prefixes}. */
+    private void refuseUploads(String... prefixes) {
+        store.setFaultInjector(call -> call.sizeBytes() > 0
+                        && call.operation() != StoreCall.Operation.GET
+                        && Stream.of(prefixes).anyMatch(call.key()::startsWith)
+                ? StoreFault.UNAVAILABLE
+                : StoreFault.NONE);
     }
 
     private void changeSetting(String name, String value) {
