@@ -21,6 +21,6 @@ public interface DiskBudget {
     /** Ends a reservation of {@link #reserveSpace}. */
     void releaseSpace(long sizeBytes);
 
-    /** Returns the most that one shard's leaders may hold above high watermarks that cannot advance. */
-    long getUncommittedLimitBytes();
+    /** Returns the most that one shard's leaders may hold above their high watermarks; less if a commit {@code isStalled}. */
+    long getUncommittedLimitBytes(boolean isStalled);
 }

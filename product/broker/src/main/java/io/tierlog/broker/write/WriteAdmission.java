@@ -73,9 +73,7 @@ final class WriteAdmission {
                     "its upload backlog is too large (backlogBytes=%d)".formatted(tiering.getBacklogBytes()));
         }
         reserveOffsets(offsetCount);
-        if (leader.isCommitStalled()) {
-            reserveUncommittedBytes(sizeBytes);
-        }
+        reserveUncommittedBytes(sizeBytes);
         return delayMs;
     }
 
@@ -122,16 +120,19 @@ final class WriteAdmission {
 
     /**
      * Uncommitted batches can be neither uploaded nor evicted, and a follower must copy all of them before it can commit a
-     * new epoch, so they get only a small part of the disk. One batch is always allowed, whatever its size.
+     * new epoch, so they get only a small part of the disk. One batch of any size is allowed for the shard, and for each
+     * partition that commits.
      */
     private void reserveUncommittedBytes(int sizeBytes) {
         long measuredBytes = Math.max(SegmentSizes.estimateBytesFrom(log, log.getHighWatermark()), uncommittedBytes);
         long shardBytes = appendQueue.changeUncommittedBytes(measuredBytes - uncommittedBytes);
         uncommittedBytes = measuredBytes;
-        if (shardBytes > 0 && shardBytes + sizeBytes > diskBudget.getUncommittedLimitBytes()) {
+        boolean isStalled = leader.isCommitStalled();
+        if ((isStalled ? shardBytes : measuredBytes) > 0
+                && shardBytes + sizeBytes > diskBudget.getUncommittedLimitBytes(isStalled)) {
             throw new RequestException(
-                    Errors.NOT_ENOUGH_REPLICAS,
-                    "%s cannot commit with isr=%s, and its broker holds the limit of uncommitted data (uncommittedBytes=%d)"
+                    isStalled ? Errors.NOT_ENOUGH_REPLICAS : Errors.KAFKA_STORAGE_ERROR,
+                    "%s awaits a commit with isr=%s, and its broker holds the limit of uncommitted data (uncommittedBytes=%d)"
                             .formatted(partition, partition.getState().isr(), shardBytes));
         }
         appendQueue.changeUncommittedBytes(sizeBytes);

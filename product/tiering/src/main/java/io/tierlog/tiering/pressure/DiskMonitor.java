@@ -50,8 +50,8 @@ public final class DiskMonitor implements DiskBudget {
     /** With more headroom than this at the last update, {@link #checkSpace} reads no other shard's counter. */
     private static final long EXACT_CHECK_BYTES = 1L << 30;
 
-    private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
-    private static final int UNCOMMITTED_DIVISOR = 16;
+    private static final long MAX_STALLED_BYTES = 64 << 20;
+    private static final int UNCOMMITTED_DIVISOR = 8;
 
     private final NodeEnvironment environment;
     private final Path dataDirectory;
@@ -174,8 +174,9 @@ public final class DiskMonitor implements DiskBudget {
     }
 
     @Override
-    public long getUncommittedLimitBytes() {
-        return Math.min(MAX_UNCOMMITTED_BYTES, capacityBytes / UNCOMMITTED_DIVISOR)
+    public long getUncommittedLimitBytes(boolean isStalled) {
+        long limitBytes = capacityBytes / UNCOMMITTED_DIVISOR;
+        return (isStalled ? Math.min(MAX_STALLED_BYTES, limitBytes / 2) : limitBytes)
                 / Math.max(1, pressureListeners.size());
     }
 

@@ -9,6 +9,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.cluster.SimulatedBroker;
+import io.tierlog.storage.SegmentSizes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
@@ -34,6 +35,21 @@ class SimulatedPartialFailureTest extends SimulatedScenarioFixture {
         leader.getNode().setBlockedLoops(_ -> false);
         verifyHistory();
         assertThat(getHealth(leader).findFailure()).isEmpty();
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void limitsUncommittedRecordsBeforeAStallIsDetected() {
+        long capacityBytes = 800_000;
+        cluster.getBrokers().forEach(broker -> broker.setCapacityBytes(capacityBytes));
+        startCluster();
+        stallWal(firstFollower);
+        stallWal(secondFollower);
+
+        new SimulatedProducer(cluster, history, false).startProducing(Duration.ofMillis(2));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(SegmentSizes.estimateBytesFrom(getLog(leader), getLog(leader).getHighWatermark()))
+                .isBetween(1L, capacityBytes / 8);
     }
 
     @RepeatedTest(SEED_COUNT)
