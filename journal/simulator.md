@@ -177,3 +177,15 @@ The first 3,200 seeds had passed but one. Of 100,000 on commit bfbf405, 71 faile
 | A reassignment removed the last intact copy while the other disks were being destroyed | 77571 | A removed replica is deleted only once it is uploaded, or a leader has recorded a later epoch |
 | A retry across a recovery's gap was stored twice: DeleteRecords had removed the only object with its producer state | 5260 | This is the stated limit of idempotence, since deleted data must leave the bucket. The checker accepts it if a recovery finds no object |
 | Checker: the incident itself erases the disk that holds a retained copy | 77988 | Copies that an incident destroys are no longer required |
+
+## 100,000 seeds with transactions, purges and compressed segments
+
+3,200 seeds had passed. Of 100,000 shortly after 6d5ee56c, six failed. Each of the three faults of the product now has a scenario that fails without its change.
+
+| Cause | Seeds | Change |
+|---|---|---|
+| A hole in the tail. A new leader collected its predecessor's records before its own first commit, so its cursor was not among the active ones. A purge replaced the stream, which drops pending blocks and rewound only active cursors | 77080 | All cursors are rewound, and such records count toward the recovery point |
+| A committed transaction with `remote.ack.enable` lost its offset. During an outage the offsets topic skipped the upload of superseded records, which made their tail objects redundant although the bucket lacked the checkpoint | 12793 | No such skip while a topic has the setting; otherwise it waits 2 s. Delaying the record of the checkpoint instead lost it at a change of leader, and full disks then never drained. Rejected: a recovery that replays tail objects below the remote end, which would need two disjoint logs |
+| `acks=1` writes filled small disks in the second before a stall is detected, and no follower could catch up | 66137 | Uncommitted bytes are always limited, to an eighth of the capacity |
+| Checker: the log start offset lay in a gap after a segment that left the chain in the same entry | 16762 | It skips that gap |
+| Workload: transactions ran for minutes beside a consumer with small fetches, until the limit of events | 54506, 89463 | They end 30 s after the cluster is healthy |

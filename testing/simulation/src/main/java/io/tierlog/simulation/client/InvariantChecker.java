@@ -370,7 +370,7 @@ public final class InvariantChecker {
             history.checkCondition(
                     segment.startOffset() == remoteLog.skipGaps(expectedOffset)
                             || (segment.startOffset() > expectedOffset
-                                    && segment.startOffset() <= remoteLog.getRetainedStartOffset()),
+                                    && segment.startOffset() <= remoteLog.skipGaps(remoteLog.getRetainedStartOffset())),
                     "One remote chain: %s was committed at remoteEndOffset=%d",
                     segment,
                     expectedOffset);

@@ -98,9 +98,13 @@ public final class TransactionWorkload {
         simulation.await(client.endTransaction(transaction, true));
     }
 
+    void stopProducing() {
+        producing = false;
+    }
+
     /** Stops the producers, whose last transactions may stay open, and checks the live readers and new ones. No fault may be active. */
     public void finishAndCheck() {
-        producing = false;
+        stopProducing();
         simulation.runUntil(() -> activeClientCount == 0);
         liveConsumers.forEach(this::readToEnd);
         Map<String, Long> groupOffsets = new HashMap<>();

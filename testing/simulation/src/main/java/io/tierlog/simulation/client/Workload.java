@@ -170,6 +170,11 @@ public final class Workload {
         replayConsumers.forEach(SimulatedConsumer::stopConsuming);
         simulation.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isIdle));
         cluster.waitUntilHealthy();
+        if (transactions != null) {
+            // A consumer with small fetches can take minutes, in which transactions alone would reach the limit of
+            // events.
+            simulation.schedule(Duration.ofSeconds(30), transactions::stopProducing);
+        }
         waitUntilRead(liveConsumers);
         liveConsumers.forEach(SimulatedConsumer::stopConsuming);
         committers.forEach(SimulatedCommitter::verifyAndStop);
