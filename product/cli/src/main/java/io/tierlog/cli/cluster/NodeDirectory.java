@@ -13,11 +13,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeDirectory(NodeName name, Path path) {
 
     private static final int LOG_TAIL_BYTES = 3000;
+    private static final int MAX_COMMAND_LINE_READS = 200;
 
     public Path getDataDirectory() {
         return path.resolve("data");
@@ -44,7 +47,7 @@ public record NodeDirectory(NodeName name, Path path) {
         try {
             return ProcessHandle.of(
                             Long.parseLong(Files.readString(getPidFile()).strip()))
-                    .filter(process -> process.info().commandLine().orElse("").contains(getProcessMarker() + " "));
+                    .filter(process -> readCommandLine(process).contains(getProcessMarker() + " "));
         } catch (NoSuchFileException | NumberFormatException _) {
             return Optional.empty();
         } catch (IOException failure) {
@@ -136,6 +139,18 @@ public record NodeDirectory(NodeName name, Path path) {
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** A process that is replacing its program has an executable, but briefly no arguments. */
+    private static String readCommandLine(ProcessHandle process) {
+        for (int attempt = 1; ; attempt++) {
+            ProcessHandle.Info info = process.info();
+            String commandLine = info.commandLine().orElse("");
+            if (commandLine.contains(" ") || info.command().isEmpty() || attempt == MAX_COMMAND_LINE_READS) {
+                return commandLine;
+            }
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
     }
 
     private Path getPidFile() {
