@@ -250,6 +250,17 @@ class S3ObjectStoreFaultTest {
     }
 
     @Test
+    void bucketCheckRepeatsAFailedAbort() {
+        proxy.setRules(injectFault(Fault.SERVER_ERROR).withMethod("DELETE").withMaxCount(4));
+
+        assertThat(BucketCheck.findProblems(store, "broker-1")).hasSize(1);
+
+        assertThat(store.listMultipartUploads(BucketCheck.KEY_PREFIX + "broker-1")
+                        .join())
+                .isEmpty();
+    }
+
+    @Test
     void bucketCheckPassesAndLeavesNoFile() throws IOException {
         assertThat(BucketCheck.findProblems(store, "node")).isEmpty();
         try (Stream<Path> paths = Files.walk(directory)) {

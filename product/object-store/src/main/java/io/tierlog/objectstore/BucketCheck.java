@@ -14,6 +14,7 @@ public final class BucketCheck {
     /** The prefix of the probe objects. One remains only if its process was killed during the check. */
     public static final String KEY_PREFIX = "bucket-check/";
 
+    private static final int MAX_ABORT_ATTEMPTS = 10;
     private static final String MULTIPART_FEATURE = "multipart upload";
     private static final byte[] CONTENT = "Tierlog bucket check".getBytes(StandardCharsets.US_ASCII);
 
@@ -62,13 +63,19 @@ public final class BucketCheck {
                 checkMultipartCompletion(readable);
             }
         });
-        // A failed step leaves its upload, and after a lost response only a listing shows the id.
-        store.listMultipartUploads(key)
+        abortRemainingUploads(MAX_ABORT_ATTEMPTS).join();
+        runStep("DeleteObjects", "s3:DeleteObject", this::checkDeletion);
+    }
+
+    /** A failed step or a killed process leaves its upload, and after a lost response only a listing shows the id. */
+    private CompletableFuture<Void> abortRemainingUploads(int attemptCount) {
+        if (attemptCount == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return store.listMultipartUploads(key)
                 .thenCompose(uploads -> CompletableFuture.allOf(
                         uploads.stream().map(store::abortMultipartUpload).toArray(CompletableFuture<?>[]::new)))
-                .handle((_, _) -> key)
-                .join();
-        runStep("DeleteObjects", "s3:DeleteObject", this::checkDeletion);
+                .exceptionallyCompose(_ -> abortRemainingUploads(attemptCount - 1));
     }
 
     private void checkRangedRead() {

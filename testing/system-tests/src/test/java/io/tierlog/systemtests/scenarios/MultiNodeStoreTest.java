@@ -73,7 +73,7 @@ class MultiNodeStoreTest extends ScenarioFixture {
         BackgroundTask largeProducer = traffic.startProducer(List.of(largePartition), 1000);
         waitUntil(
                 "a multipart upload is incomplete",
-                () -> !cluster.listIncompleteUploads().isEmpty());
+                () -> cluster.listIncompleteUploads().stream().anyMatch(key -> key.startsWith("data/")));
         killLeader(largePartition);
         largeProducer.stop();
         waitForMoreUploads();
