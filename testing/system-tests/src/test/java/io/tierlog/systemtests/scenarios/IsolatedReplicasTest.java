@@ -47,6 +47,10 @@ class IsolatedReplicasTest {
                         cluster.getLayout().getAddress(isolatedBrokers[0]).toString());
                 var producer = isolatedClients.createProducer(Map.of())) {
             producer.send(new ProducerRecord<>(PARTITION.topic(), "before")).get();
+            Conditions.waitUntil(
+                    "a tail object has the record",
+                    () -> clients.fetchStatus().brokers().stream()
+                            .allMatch(broker -> broker.usage().tiering().recoveryPointMs() == 0));
 
             relay.setRefusing(true);
             Conditions.waitUntil(
