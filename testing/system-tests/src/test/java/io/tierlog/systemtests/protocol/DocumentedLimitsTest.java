@@ -24,6 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The limits of docs/limits.md on one broker, at and past each value, before and after a crash of all nodes. What one limit has
@@ -69,13 +70,12 @@ class DocumentedLimitsTest {
     }
 
     @ParameterizedTest(name = "memoryMib={0}")
-    @CsvSource({"1024,true", "4096,false"})
-    void enforcesLimitsOfLoginsAndAccessControl(int memoryMib, boolean fillsMemory) throws Exception {
+    @ValueSource(ints = {1024, 4096})
+    void enforcesLimitsOfLoginsAndAccessControl(int memoryMib) throws Exception {
         ProcessBudget budget = setMemory(memoryMib);
         AccessLimits access = new AccessLimits(SecuredCluster.start(cluster), budget);
         List<Limit> limits = new ArrayList<>(access.listSizeLimits());
-        // Filling 4 GiB through requests takes a minute; MetadataLimitsTest fills it in the controller's decisions.
-        limits.addAll(fillsMemory ? access.listCapacityLimits() : List.of());
+        limits.addAll(access.listCapacityLimits());
 
         access.createMatchLimit().verifyLimit();
         verifyLimits(limits);
