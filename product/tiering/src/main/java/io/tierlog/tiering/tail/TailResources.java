@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.Worker;
 import io.tierlog.objectformat.BlockCodec;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * What the shards of one broker share to encode their tails.
@@ -18,4 +19,5 @@ record TailResources(
         Worker encoder,
         Worker diskReader,
         int blockBytes,
-        long objectBytes) {}
+        long objectBytes,
+        LongAdder encodedBytes) {}
