@@ -95,17 +95,11 @@ public interface LocalLog {
     boolean expectsEncodedBlocks();
 
     /**
-     * Returns, at most once, the compressed block of a recent write of the leader that starts at {@code offset} and ends at or
+     * Returns, at most once, the compressed block of a recent large write of the leader that starts at {@code offset} and ends at or
      * below {@code limitOffset}; otherwise null.
      */
     @Nullable
     SharedBlock takeEncodedBlock(long offset, long limitOffset);
-
-    /**
-     * Returns the batch boundary at which the next block for {@link #takeEncodedBlock} will start, or {@link Long#MAX_VALUE} if none
-     * is expected.
-     */
-    long getNextBlockOffset();
 
     /** Closes the open segment, if there is one. The next batch starts a new segment, so none is ever empty. */
     void closeSegment();

@@ -223,14 +223,6 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     @Override
-    public long getNextBlockOffset() {
-        Segment segment = state.getOpenSegment();
-        return segment != null && flushState.isCompressible() && isLeaderSegment(segment)
-                ? Math.max(segment.getStartOffset(), segment.getBlockOffsets().getEndOffset())
-                : Long.MAX_VALUE;
-    }
-
-    @Override
     public boolean isLeaderSegment(Segment segment) {
         return segment.getEpoch() == ledEpoch
                 && ledEpoch == state.getLastEpoch()

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** The in-memory state of one segment. Only an open segment has its index on the heap. */
 final class Segment implements LocalSegment {
     private final SegmentFile file;
-    private final RecentBlocks.Offsets blockOffsets = new RecentBlocks.Offsets();
     private SegmentSummary summary;
 
     /** The batches whose write to the file has been submitted; the totals of all batches once the segment is closed. */
@@ -104,10 +103,6 @@ final class Segment implements LocalSegment {
     @Nullable
     BlockIndex getBlocks() {
         return blocks;
-    }
-
-    RecentBlocks.Offsets getBlockOffsets() {
-        return blockOffsets;
     }
 
     /** Returns true once for each block index: when its completion from the file has not been requested before. */

@@ -109,6 +109,7 @@ final class SegmentWriteFactory {
 
     private SegmentWrite.Listener createListener(CachedLog log, Segment segment) {
         boolean sharesBlocks = log.isLeaderSegment(segment);
+        boolean isLargeWrite = log.getFlushState().isBypassing();
         return (startOffset, block) -> {
             encodedBytes.add(block.isCompressed() ? block.sizeBytes() : 0);
             if (sharesBlocks) {
@@ -116,7 +117,9 @@ final class SegmentWriteFactory {
                 loop.execute(() -> {
                     log.getFlushState().setCompressible(shared != null);
                     if (shared != null && log.isLeaderSegment(segment)) {
-                        recentBlocks.addBlock(segment, shared);
+                        if (isLargeWrite) {
+                            recentBlocks.addBlock(segment, shared);
+                        }
                         log.notifyBlockEncoded(shared);
                     }
                 });

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -107,24 +106,15 @@ public final class ShardTail {
         urgentCursors.remove(cursor);
     }
 
-    /** Encodes about {@code maxBytes} of new batches, first those for which acknowledgements wait. */
-    CompletableFuture<TailCollection.Result> collectBlocks(long maxBytes, CollectionScope requestedScope) {
-        // A request of an urgent cursor may have arrived after the uploader chose the scope.
-        CollectionScope scope = requestedScope == CollectionScope.AWAITED || urgentCursors.isEmpty()
-                ? requestedScope
-                : CollectionScope.ALL;
+    /** Encodes about {@code maxBytes} of new batches, first those for which acknowledgements wait, and with {@code urgentOnly} no others. */
+    CompletableFuture<TailCollection.Result> collectBlocks(long maxBytes, boolean urgentOnly) {
         ArrayDeque<TailCursor> queue = new ArrayDeque<>(urgentCursors);
         urgentCursors.clear();
-        if (scope != CollectionScope.AWAITED) {
+        if (!urgentOnly) {
             updateCommitMarks();
             queue.addAll(activeCursors);
         }
-        TailCollection collection = new TailCollection(loop, resources, queue, scope, maxBytes, this::deferCursor);
-        return scope == CollectionScope.ALL_AFTER_FLUSH && maxBytes > 0
-                ? new TailFlush(loop, queue, resources.blockBytes())
-                        .flushBusyLogs()
-                        .thenCompose(collection::collectBlocks)
-                : collection.collectBlocks(Map.of());
+        return new TailCollection(loop, resources, queue, maxBytes, this::deferCursor).collectBlocks();
     }
 
     void confirmBlocks(List<TailCollection.CollectedBlock> blocks) {

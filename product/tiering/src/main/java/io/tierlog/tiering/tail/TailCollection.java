@@ -14,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,12 +34,10 @@ final class TailCollection {
     private final EventLoop loop;
     private final TailResources resources;
     private final ArrayDeque<TailCursor> queue;
-    private final CollectionScope scope;
     private final Consumer<TailCursor> visitListener;
     private final List<CompletableFuture<List<CollectedBlock>>> encodings = new ArrayList<>();
     private final Set<TailCursor> readingCursors = new HashSet<>();
     private final CompletableFuture<Result> result = new CompletableFuture<>();
-    private Map<TailCursor, Long> flushedOffsets = Map.of();
     private long remainingBytes;
     private boolean hasRemainder;
 
@@ -49,20 +46,16 @@ final class TailCollection {
             EventLoop loop,
             TailResources resources,
             ArrayDeque<TailCursor> queue,
-            CollectionScope scope,
             long maxBytes,
             Consumer<TailCursor> visitListener) {
         this.loop = loop;
         this.resources = resources;
         this.queue = queue;
-        this.scope = scope;
         this.remainingBytes = maxBytes;
         this.visitListener = visitListener;
     }
 
-    /** @param flushedOffsets the result of the preceding {@link TailFlush}, or empty */
-    CompletableFuture<Result> collectBlocks(Map<TailCursor, Long> flushedOffsets) {
-        this.flushedOffsets = flushedOffsets;
+    CompletableFuture<Result> collectBlocks() {
         copyNextRanges();
         return result;
     }
@@ -100,24 +93,20 @@ final class TailCollection {
     private void copyRange(TailCursor cursor, List<Supplier<CollectedBlock>> ranges) {
         LocalLog log = cursor.getLog();
         long offset = cursor.getCollectedEndOffset();
-        long limitOffset = computeLimitOffset(cursor);
-        if (offset >= limitOffset) {
-            return;
-        }
         LocalSegment segment = log.findSegment(offset);
         if (segment == null) {
             // After a restore, the remote chain ends below the log until the evicted segments are attached.
             return;
         }
         boolean startsSegment = offset == segment.getStartOffset();
-        SharedBlock block = log.takeEncodedBlock(offset, limitOffset);
+        SharedBlock block = log.takeEncodedBlock(offset, log.getHighWatermark());
         if (block != null) {
             int epoch = segment.getEpoch();
             ranges.add(() -> wrapBlock(cursor, startsSegment, epoch, block));
             advanceCursor(cursor, block.getEndOffset(), block.block().sizeBytes());
             return;
         }
-        TailRange range = log.findTailRange(offset, limitOffset, resources.blockBytes());
+        TailRange range = log.findTailRange(offset, log.getHighWatermark(), resources.blockBytes());
         if (range != null) {
             ByteBuf batches = resources.allocator().buffer(range.getSizeBytes());
             range.copyTo(batches);
@@ -139,17 +128,7 @@ final class TailCollection {
         }
     }
 
-    /** A cursor that stops at the start of the next block can copy that block later. */
-    private long computeLimitOffset(TailCursor cursor) {
-        long highWatermark = cursor.getLog().getHighWatermark();
-        long requiredOffset = scope == CollectionScope.FLUSHED ? 0 : flushedOffsets.getOrDefault(cursor, highWatermark);
-        return Math.min(highWatermark, Math.max(requiredOffset, cursor.getLog().getNextBlockOffset()));
-    }
-
     private void advanceCursor(TailCursor cursor, long endOffset, int sizeBytes) {
-        if (scope == CollectionScope.FLUSHED) {
-            cursor.addEarlyBytes(sizeBytes);
-        }
         cursor.markCollected(endOffset);
         remainingBytes -= sizeBytes;
         visitListener.accept(cursor);
@@ -203,7 +182,6 @@ final class TailCollection {
 
     private CollectedBlock encodeRange(CopiedRange range) {
         TailCursor cursor = range.cursor();
-        resources.encodedBytes().add(range.batches().readableBytes());
         try {
             return new CollectedBlock(
                     cursor,

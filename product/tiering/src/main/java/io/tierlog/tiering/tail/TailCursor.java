@@ -37,9 +37,6 @@ public final class TailCursor {
     /** The round of {@link SnapshotConfirmations} after which a restore finds the stored records. */
     private long requiredRound;
 
-    /** The bytes that collections with {@link CollectionScope#FLUSHED} have taken since the last {@link TailFlush}. */
-    private long earlyBytes;
-
     private boolean hasUnmarkedCommit;
     private long unmarkedCommitNanos;
     private boolean closed;
@@ -146,16 +143,6 @@ public final class TailCursor {
 
     void markCollected(long endOffset) {
         collectedEndOffset = Math.max(collectedEndOffset, endOffset);
-    }
-
-    void addEarlyBytes(int sizeBytes) {
-        earlyBytes += sizeBytes;
-    }
-
-    long takeEarlyBytes() {
-        long sizeBytes = earlyBytes;
-        earlyBytes = 0;
-        return sizeBytes;
     }
 
     /** Collects the unconfirmed records again, for another stream. */

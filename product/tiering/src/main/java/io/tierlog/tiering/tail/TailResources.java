@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.Worker;
 import io.tierlog.objectformat.BlockCodec;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * What the shards of one broker share to encode their tails.
@@ -19,5 +18,4 @@ record TailResources(
         Worker encoder,
         Worker diskReader,
         int blockBytes,
-        long objectBytes,
-        LongAdder encodedBytes) {}
+        long objectBytes) {}

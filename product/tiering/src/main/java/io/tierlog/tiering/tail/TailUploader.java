@@ -73,10 +73,6 @@ public final class TailUploader {
     private boolean collectionRequested;
     private boolean writeRequested;
     private boolean hasRemainder;
-
-    /** Whether the last periodic collection had {@link CollectionScope#FLUSHED}. */
-    private boolean hasDeferredBatches;
-
     private long lastCollectionNanos;
     private long lastUrgentCollectionNanos;
     private long lastWriteNanos;
@@ -110,12 +106,7 @@ public final class TailUploader {
                         "tail-encoder", Math.clamp(threads.getProcessorCount() / 4, 1, 4), Threads.Priority.BACKGROUND),
                 threads.createWorker("tail-reader", 2, Threads.Priority.BACKGROUND),
                 blockBytes,
-                maxObjectBytes,
-                environment
-                        .metrics()
-                        .createCounter(
-                                "tail_encoded_bytes_total",
-                                "Bytes of batches in tail objects that were not copied from segment blocks."));
+                maxObjectBytes);
         this.session = new StreamSession(brokerId, clock, loop, controller, this::evaluateState);
         this.writeCheck = new ConditionalWriteCheck(
                 loop,
@@ -183,8 +174,7 @@ public final class TailUploader {
         StreamContents stream = session.findWritableStream();
         long nowNanos = clock.getMonotonicNanos();
         if (stream != null && !writing) {
-            boolean isDue = !hasDeferredBatches && nowNanos - lastWriteNanos >= WRITE_INTERVAL_NANOS;
-            if (pendingBytes > 0 && (writeRequested || isFull() || isDue)) {
+            if (pendingBytes > 0 && (writeRequested || isFull() || nowNanos - lastWriteNanos >= WRITE_INTERVAL_NANOS)) {
                 startWrite(stream);
             }
             writeRequested = false;
@@ -215,9 +205,8 @@ public final class TailUploader {
             timer = loop.schedule(Math.min(delayNanos, urgentDelayNanos), this::evaluateState);
             return;
         }
-        CollectionScope scope = delayNanos > 0 ? CollectionScope.AWAITED : choosePeriodicScope(nowNanos);
-        if (scope != CollectionScope.AWAITED) {
-            hasDeferredBatches = scope == CollectionScope.FLUSHED;
+        boolean urgentOnly = delayNanos > 0;
+        if (!urgentOnly) {
             lastCollectionNanos = nowNanos;
             hasRemainder = false;
         }
@@ -226,25 +215,15 @@ public final class TailUploader {
             collectionRequested = false;
             writeRequested = true;
         }
-        startCollection(hasCapacity ? Math.ceilDiv(resources.objectBytes() - pendingBytes, shards.size()) : 0, scope);
+        startCollection(
+                hasCapacity ? Math.ceilDiv(resources.objectBytes() - pendingBytes, shards.size()) : 0, urgentOnly);
     }
 
-    private CollectionScope choosePeriodicScope(long nowNanos) {
-        if (collectionRequested || nowNanos - lastUrgentCollectionNanos < WRITE_INTERVAL_NANOS) {
-            // A flush would delay the next collection, for which acknowledgements wait.
-            return CollectionScope.ALL;
-        }
-        boolean precedesWrite = nowNanos + COLLECTION_INTERVAL_NANOS - lastWriteNanos >= WRITE_INTERVAL_NANOS;
-        return precedesWrite || (hasRemainder && !hasDeferredBatches)
-                ? CollectionScope.ALL_AFTER_FLUSH
-                : CollectionScope.FLUSHED;
-    }
-
-    private void startCollection(long bytesPerShard, CollectionScope scope) {
+    private void startCollection(long bytesPerShard, boolean urgentOnly) {
         collecting = true;
         Map<ShardTail, CompletableFuture<TailCollection.Result>> collections = new LinkedHashMap<>();
         shards.forEach(shard -> collections.put(
-                shard, Futures.startOn(shard.getLoop(), () -> shard.collectBlocks(bytesPerShard, scope))));
+                shard, Futures.startOn(shard.getLoop(), () -> shard.collectBlocks(bytesPerShard, urgentOnly))));
         loop.handleCompletion(
                 CompletableFuture.allOf(collections.values().toArray(CompletableFuture<?>[]::new)),
                 _ -> {
@@ -290,10 +269,7 @@ public final class TailUploader {
         blocks.forEach(block -> block.encoded().release());
         int sizeBytes = content.readableBytes();
         writing = true;
-        if (!hasDeferredBatches) {
-            // An early write must not postpone the batches that it lacks.
-            lastWriteNanos = clock.getMonotonicNanos();
-        }
+        lastWriteNanos = clock.getMonotonicNanos();
         Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.random());
         loop.handleCompletion(
                 new TailWrite(loop, store, health, backoff, key.formatKey(), content).writeObject(),
