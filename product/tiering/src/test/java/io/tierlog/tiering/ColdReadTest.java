@@ -74,6 +74,35 @@ class ColdReadTest {
     }
 
     @Test
+    void readsASmallObjectWithOneGet() {
+        TieringFixture fixture = new TieringFixture(1, "events", 1, SCALED_CONFIG, "local.retention.ms=0");
+        fixture.writeSegments(0, 1, 3, 100);
+        fixture.waitUntilEvicted();
+        long initialGetCount = fixture.store.getCallCount(Operation.GET);
+
+        fixture.checkHistory(0, 100);
+
+        assertThat(fixture.store.getCallCount(Operation.GET) - initialGetCount).isEqualTo(1);
+    }
+
+    @Test
+    void readsTheChunksOfASmallObjectWithADamagedProducerSnapshot() {
+        TieringFixture fixture = new TieringFixture(1, "events", 1, SCALED_CONFIG, "local.retention.ms=0");
+        fixture.writeSegments(0, 1, 3, 100);
+        fixture.waitUntilEvicted();
+        var entry = fixture.listEntries(0).getFirst();
+        fixture.store
+                .getBucket()
+                .corruptObject(
+                        fixture.getChain(0).formatSegmentKey(entry),
+                        (int) entry.objectSizeBytes() - entry.footerSizeBytes() - 1);
+
+        fixture.checkHistory(0, 100);
+
+        assertThat(fixture.leader.getMetric("tiering_damaged_responses_total")).isEqualTo(1);
+    }
+
+    @Test
     void downloadsAChunkOnceForAllWaitingReadersAndAfterTheyLeft() {
         TieringFixture fixture = createRemoteHistory(1, 1, 5);
         long initialGetCount = fixture.store.getCallCount(Operation.GET);

@@ -1,10 +1,12 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.SortedLists;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.Chunk;
 import io.tierlog.objectformat.SegmentFooter;
@@ -22,6 +24,8 @@ import java.util.stream.IntStream;
  * when its reads are cancelled. Owned by the tiering event loop.
  */
 final class ChunkLoader {
+    private record DecodedObject(SegmentFooter footer, List<ByteBuf> chunks) {}
+
     private final ColdReadConfig config;
     private final BlockCodec codec;
     private final EventLoop loop;
@@ -79,6 +83,29 @@ final class ChunkLoader {
                 : download.thenApply(_ -> retainCachedChunks(footer, firstIndex, maxBytes, limitOffset));
     }
 
+    /** Downloads and verifies the whole object of {@code segment} in one GET, caches its chunks and returns its footer. */
+    CompletableFuture<SegmentFooter> downloadObject(String objectKey, RemoteSegment segment, String clientKey) {
+        return downloader
+                .downloadRange(
+                        objectKey,
+                        0,
+                        Math.toIntExact(segment.objectSizeBytes()),
+                        clientKey,
+                        response -> decodeObject(segment, response, objectKey))
+                .thenApply(object -> {
+                    for (int index = 0; index < object.chunks().size(); index++) {
+                        ChunkKey key = createKey(object.footer(), index);
+                        if (isMissing(key)) {
+                            cache.addChunk(key, object.chunks().get(index));
+                        } else {
+                            object.chunks().get(index).release();
+                        }
+                    }
+                    cache.evictExcess();
+                    return object.footer();
+                });
+    }
+
     /** Records that a reader has received the offsets from the chunk {@code firstIndex} up to {@code endOffset}. */
     void recordRead(SegmentFooter footer, int firstIndex, long endOffset) {
         List<Chunk> chunks = footer.chunks();
@@ -131,6 +158,17 @@ final class ChunkLoader {
                     keys.forEach(pendingDownloads::remove);
                     download.completeExceptionally(error);
                 });
+    }
+
+    private DecodedObject decodeObject(RemoteSegment segment, ByteBuf response, String objectKey) throws IOException {
+        int footerIndex = response.writerIndex() - segment.footerSizeBytes();
+        SegmentFooter footer = SegmentFooter.decodeCommittedFooter(
+                ByteBufUtil.getBytes(response, footerIndex, segment.footerSizeBytes()), objectKey, segment);
+        if (footer.producerSnapshot().storedBytes() > 0) {
+            // A successful download withdraws the recorded damage of its whole range.
+            codec.decodeBlock(footer.producerSnapshot(), response, 0, objectKey).release();
+        }
+        return new DecodedObject(footer, decodeChunks(footer.chunks(), footer.dataEpoch(), response, objectKey));
     }
 
     private List<ByteBuf> decodeChunks(List<Chunk> chunks, int dataEpoch, ByteBuf response, String objectKey)

@@ -9,6 +9,7 @@ import io.tierlog.tiering.context.RemoteChain;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Finds segments in manifest pages and loads their footers. Owned by the tiering event loop. */
 final class RemoteCatalog {
@@ -45,18 +46,29 @@ final class RemoteCatalog {
 
     /** Returns the footer of the segment that contains {@code offset}. */
     CompletableFuture<SegmentFooter> findFooter(RemoteChain chain, long offset, String clientKey) {
+        return findSegment(chain, offset, clientKey).thenCompose(segment -> loadFooter(chain, segment, clientKey));
+    }
+
+    /** Returns the entry of the segment that contains {@code offset}. */
+    CompletableFuture<RemoteSegment> findSegment(RemoteChain chain, long offset, String clientKey) {
         return loadEntries(chain, offset, clientKey).thenCompose(entries -> {
             RemoteSegment segment = RemoteChain.findEntry(entries, offset);
             return segment != null && segment.startOffset() <= offset
-                    ? loadFooter(chain, segment, clientKey)
+                    ? CompletableFuture.completedFuture(segment)
                     : CompletableFuture.failedFuture(
                             new IOException("No remote segment of partition=%s contains offset=%d"
                                     .formatted(chain.partitionId(), offset)));
         });
     }
 
+    /** Returns the footer of {@code segment}, and starts {@code download} unless it is cached or loading. */
+    CompletableFuture<SegmentFooter> loadFooter(
+            RemoteSegment segment, Supplier<CompletableFuture<SegmentFooter>> download) {
+        return footers.getValue(segment.segmentId(), download);
+    }
+
     CompletableFuture<SegmentFooter> loadFooter(RemoteChain chain, RemoteSegment segment, String clientKey) {
-        return footers.getValue(segment.segmentId(), () -> {
+        return loadFooter(segment, () -> {
             String key = chain.formatSegmentKey(segment);
             return downloader.downloadRange(
                     key,

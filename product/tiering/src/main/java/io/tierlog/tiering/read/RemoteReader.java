@@ -8,6 +8,7 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.SegmentFooter;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class RemoteReader {
     private final ByteBufAllocator allocator;
 
+    private final int chunkBytes;
+    private final int maxRangeBytes;
     private final EventLoop loop;
     private final ColdExecutor executor;
     private final RemoteCatalog catalog;
@@ -37,6 +40,8 @@ final class RemoteReader {
             ChunkLoader loader) {
         this.allocator = environment.allocator();
 
+        this.chunkBytes = chunkBytes;
+        this.maxRangeBytes = config.maxRangeBytes();
         this.loop = loop;
         this.executor = executor;
         this.catalog = catalog;
@@ -52,10 +57,21 @@ final class RemoteReader {
     CompletableFuture<ByteBuf> readBatches(RemoteReadRequest read) {
         return Futures.startOn(
                 loop,
-                () -> catalog.findFooter(read.chain(), read.offset(), read.clientKey())
+                () -> catalog.findSegment(read.chain(), read.offset(), read.clientKey())
+                        .thenCompose(segment -> loadFooter(read, segment))
                         .thenCompose(footer -> readSegment(read, footer))
                         // One damaged chunk fails a whole GET, but must not hide the intact chunks before it.
                         .exceptionallyCompose(error -> retryFirstChunk(read, error)));
+    }
+
+    /** An object that is no larger than one uncompressed chunk takes a single GET. See journal/latency-targets.md. */
+    private CompletableFuture<SegmentFooter> loadFooter(RemoteReadRequest read, RemoteSegment segment) {
+        if (segment.objectSizeBytes() > chunkBytes || segment.sizeBytes() > maxRangeBytes) {
+            return catalog.loadFooter(read.chain(), segment, read.clientKey());
+        }
+        return catalog.loadFooter(
+                segment,
+                () -> loader.downloadObject(read.chain().formatSegmentKey(segment), segment, read.clientKey()));
     }
 
     private CompletableFuture<ByteBuf> retryFirstChunk(RemoteReadRequest read, Throwable error) {
