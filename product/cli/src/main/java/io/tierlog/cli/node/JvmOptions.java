@@ -23,12 +23,6 @@ public final class JvmOptions {
     private static final long DEFAULT_BROKER_MEMORY_MIB = 4096;
     private static final long MIN_BROKER_MEMORY_MIB = 512;
 
-    /**
-     * G1 shrinks the young generation after a pause above its goal. A broker's pauses hardly depend on that size, so they only
-     * become more frequent. See journal/latency-targets.md.
-     */
-    private static final long MIN_YOUNG_GENERATION_MIB = 512;
-
     private static final List<String> COMMON_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
@@ -70,7 +64,6 @@ public final class JvmOptions {
         // The tail cache, the read cache and the network buffers are direct memory.
         long heapMib = memoryMib * 3 / 8;
         return combineOptions(
-                "-XX:NewSize=" + Math.min(heapMib / 3, MIN_YOUNG_GENERATION_MIB) + "m",
                 "-Xms" + heapMib + "m",
                 "-Xmx" + heapMib + "m",
                 "-XX:MaxDirectMemorySize=" + (memoryMib - heapMib) + "m");
