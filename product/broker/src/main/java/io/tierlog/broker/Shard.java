@@ -94,6 +94,7 @@ final class Shard implements PartitionLookup {
                 logStore,
                 replication.getDiskBudget(),
                 environment.metrics(),
+                replication::expediteCommit,
                 (partitionId, leaderEpoch) -> getReplica(partitionId).requireWriter(leaderEpoch));
         this.reads = new ShardReads(this, loop, environment.allocator(), fetchMemory);
     }

@@ -158,6 +158,12 @@ public final class ShardReplication {
         return peerReads;
     }
 
+    /** Replicates and syncs the appended batches without the intervals of {@link Pacing}. See journal/latency-targets.md. */
+    public void expediteCommit() {
+        leaders.expediteFlush();
+        logStore.expediteSync();
+    }
+
     public Pacing getPacing() {
         return pacing;
     }

@@ -30,6 +30,9 @@ public interface LogStore {
      */
     void setSyncIntervalNanos(long intervalNanos);
 
+    /** Syncs what has been appended without waiting for that interval. */
+    void expediteSync();
+
     /** Sets the cluster time, by which idle producers expire. */
     void setClusterTimeMs(long clusterTimeMs);
 

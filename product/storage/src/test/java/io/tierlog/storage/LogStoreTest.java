@@ -91,6 +91,25 @@ class LogStoreTest {
     }
 
     @Test
+    void expeditesOneSyncBeforeAndDuringItsInterval() {
+        fixture.store.setSyncIntervalNanos(Duration.ofSeconds(1).toNanos());
+        fixture.appendSynced(1, 10);
+        for (boolean hasTimer : List.of(false, true)) {
+            fixture.log.appendAsLeader(TestBatches.createBatch(10));
+            if (hasTimer) {
+                fixture.simulation.runFor(Duration.ofMillis(20));
+            }
+            assertThat(fixture.log.getSyncedPosition().endOffset()).isLessThan(fixture.log.getEndOffset());
+
+            fixture.store.expediteSync();
+            fixture.store.expediteSync();
+            fixture.simulation.runFor(Duration.ofMillis(20));
+
+            assertThat(fixture.log.getSyncedPosition().endOffset()).isEqualTo(fixture.log.getEndOffset());
+        }
+    }
+
+    @Test
     void refusesAppendsWhileAnyWorkerStallsAndResumesUnaided() {
         ByteBuf batch = TestBatches.createBatch(3000);
         for (String workerName : List.of("wal", "segment", "checkpoint")) {

@@ -5,6 +5,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Receives the outcome of an append, exactly once. */
 public interface AppendCallback {
+    /** Returns whether the time until this callback limits the producer's rate, so that the commit should not be paced. */
+    default boolean isRoundTripBound() {
+        return false;
+    }
+
     /**
      * Reports success.
      *

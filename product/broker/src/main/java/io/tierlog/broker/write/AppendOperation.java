@@ -23,6 +23,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     private final int leaderEpoch;
     private final boolean waitForIsr;
     private final boolean useLogAppendTime;
+    private final boolean isExpedited;
     private final int timeoutMs;
     private final @Nullable TransactionalWrite transaction;
     private final int sizeBytes;
@@ -55,6 +56,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
         this.timeoutMs = timeoutMs;
         this.transaction = transaction;
         this.sizeBytes = batch.readableBytes();
+        this.isExpedited = callback.isRoundTripBound();
         this.callback = callback;
     }
 
@@ -101,6 +103,10 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
 
     boolean waitsForIsr() {
         return waitForIsr;
+    }
+
+    boolean isExpedited() {
+        return isExpedited;
     }
 
     int getSizeBytes() {

@@ -28,6 +28,7 @@ public final class AppendQueue {
     }
 
     private final WriterLookup writers;
+    private final Runnable commitExpediter;
     private final LogStore logStore;
     private final DiskBudget diskBudget;
     private final ArrayDeque<AppendOperation> deferredOperations = new ArrayDeque<>();
@@ -44,7 +45,9 @@ public final class AppendQueue {
     private long uncommittedBytes;
     private boolean waitingForSpace;
 
-    public AppendQueue(LogStore logStore, DiskBudget diskBudget, Metrics metrics, WriterLookup writers) {
+    public AppendQueue(
+            LogStore logStore, DiskBudget diskBudget, Metrics metrics, Runnable commitExpediter, WriterLookup writers) {
+        this.commitExpediter = commitExpediter;
         this.logStore = logStore;
         this.diskBudget = diskBudget;
         this.writers = writers;
@@ -139,6 +142,9 @@ public final class AppendQueue {
                 operation.failAppend(e);
             }
             return;
+        }
+        if (operation.isExpedited()) {
+            commitExpediter.run();
         }
         writer.awaitAcknowledgement(operation);
     }

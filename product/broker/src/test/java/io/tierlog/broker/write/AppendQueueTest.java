@@ -44,7 +44,7 @@ class AppendQueueTest {
             });
 
     private final AppendQueue queue =
-            new AppendQueue((LogStore) storage, (DiskBudget) storage, new Metrics(), (_, leaderEpoch) -> {
+            new AppendQueue((LogStore) storage, (DiskBudget) storage, new Metrics(), () -> {}, (_, leaderEpoch) -> {
                 executedEpochs.add(leaderEpoch);
                 throw new RequestException(Errors.NOT_LEADER_OR_FOLLOWER, "The test has no writer");
             });

@@ -256,6 +256,10 @@ final class FollowerStream implements ConnectionHandler {
             requestPull();
             return true;
         }
+        if (type == PullProtocol.SYNC) {
+            logStore.expediteSync();
+            return true;
+        }
         // The follower is null for an ended subscription, whose message is read and ignored.
         PartitionFollower follower = followers.get(received.readInt());
         switch (type) {

@@ -95,6 +95,7 @@ final class LeaderStream implements ConnectionHandler {
     private int ticksSinceSend;
     private long ticksSinceProgress = SYNCING_TICKS + 1;
     private boolean probeRequested;
+    private boolean syncExpedited;
     private boolean highWatermarkTimerSet;
     private boolean catchUpTimerSet;
     private boolean closed;
@@ -236,6 +237,11 @@ final class LeaderStream implements ConnectionHandler {
         owner.requestFlush();
     }
 
+    /** Lets the follower sync the queued entries without waiting for its sync interval. */
+    void requestExpeditedSync() {
+        syncExpedited = !entryQueue.isEmpty();
+    }
+
     /** Returns the frame under construction. Outside {@link #flushMessages}, the caller must request a flush. */
     ByteBuf getFrame() {
         if (frame == null) {
@@ -303,7 +309,11 @@ final class LeaderStream implements ConnectionHandler {
         }
         if (frame != null) {
             writeHighWatermarks();
+            if (syncExpedited) {
+                getFrame().writeByte(PullProtocol.SYNC);
+            }
         }
+        syncExpedited = false;
         sendFrame(compressor);
         startDiskReads();
     }

@@ -6,6 +6,7 @@ import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
@@ -42,6 +43,7 @@ public final class ShardLeaders {
     private final ProbeCounter probes = new ProbeCounter();
     private final TickQueue ticks = new TickQueue();
     private final List<LeaderStream> streams = new ArrayList<>();
+    private @Nullable Timer pacingTimer;
     private long lastFlushNanos;
     private boolean flushScheduled;
 
@@ -116,7 +118,18 @@ public final class ShardLeaders {
         committedLogReporter.onTick();
     }
 
+    /** Sends what the streams have pending without waiting for the pacing, and has the followers sync it at once. */
+    public void expediteFlush() {
+        streams.forEach(LeaderStream::requestExpeditedSync);
+        if (pacingTimer != null) {
+            pacingTimer.cancel();
+            pacingTimer = null;
+            loop.execute(this::flushStreams);
+        }
+    }
+
     private void flushStreams() {
+        pacingTimer = null;
         flushScheduled = false;
         lastFlushNanos = environment.clock().getMonotonicNanos();
         for (LeaderStream stream : streams) {
@@ -155,7 +168,7 @@ public final class ShardLeaders {
                     + pacing.getFlushIntervalNanos(streams.size())
                     - environment.clock().getMonotonicNanos();
             if (delayNanos > 0) {
-                loop.schedule(delayNanos, ShardLeaders.this::flushStreams);
+                pacingTimer = loop.schedule(delayNanos, ShardLeaders.this::flushStreams);
             } else {
                 loop.execute(ShardLeaders.this::flushStreams);
             }

@@ -48,6 +48,9 @@ public final class PullProtocol {
      */
     public static final byte BLOCK = 19;
 
+    /** Leader: a producer's rate depends on the commit of the preceding batches, so their sync does not wait for the interval. */
+    public static final byte SYNC = 20;
+
     /** The bytes that a leader may send ahead of the follower's appends. */
     public static final int WINDOW_BYTES = 16 << 20;
 
@@ -86,6 +89,7 @@ public final class PullProtocol {
         checkReadable(
                 frame,
                 switch (type) {
+                    case SYNC -> 0;
                     case HELLO -> 38;
                     case SUBSCRIBE -> 48;
                     case UNSUBSCRIBE, END -> 4;

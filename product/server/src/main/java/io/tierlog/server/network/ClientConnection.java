@@ -137,6 +137,9 @@ public final class ClientConnection {
     public void recordWriteTarget(int shardIndex, boolean expectsResponse) {
         expectsResponses = expectsResponse;
         shard.countProduceRequest();
+        if (exchanges.size() > 1 || !expectsResponse) {
+            writeFrequency.recordPipelining();
+        }
         writeFrequency.recordRequest(shard.getClock());
         int loopIndex = shardIndex != NO_SHARD && writeFrequency.isInfrequent()
                 ? shard.getConnectionLoopIndex(shardIndex)
@@ -144,6 +147,11 @@ public final class ClientConnection {
         if (affinity.recordRequest(loopIndex, shard.getIndex()) && shardState == null && !isClosed()) {
             migrationTarget = shard.getSibling(loopIndex);
         }
+    }
+
+    /** Returns whether this is a frequent writer that sends each request after the response to the previous one. */
+    public boolean isRoundTripBound() {
+        return writeFrequency.isRoundTripBound();
     }
 
     /** Starts no further request for {@code throttleTimeMs}. */

@@ -15,7 +15,10 @@ final class WriteFrequency {
 
     private static final long INFREQUENT_INTERVAL_NANOS = 13_000_000;
 
+    private static final int MIN_SERIAL_REQUEST_COUNT = 128;
+
     private long requestCount;
+    private long lastPipelinedCount;
     private long sampleStartNanos;
     private long meanIntervalNanos;
     private boolean infrequent;
@@ -52,6 +55,17 @@ final class WriteFrequency {
         sampleStartNanos = nowNanos;
         idleNanos = 0;
         idleCount = 0;
+    }
+
+    /** Reports that the next request did not wait for the response to the previous one. */
+    void recordPipelining() {
+        lastPipelinedCount = requestCount;
+    }
+
+    /** Returns whether the producer has one request in flight, at intervals that a paced commit would nearly fill. */
+    boolean isRoundTripBound() {
+        return requestCount - lastPipelinedCount >= MIN_SERIAL_REQUEST_COUNT
+                && meanIntervalNanos < FREQUENT_INTERVAL_NANOS;
     }
 
     boolean isInfrequent() {

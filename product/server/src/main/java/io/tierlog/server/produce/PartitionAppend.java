@@ -83,6 +83,11 @@ final class PartitionAppend implements AppendCallback {
     }
 
     @Override
+    public boolean isRoundTripBound() {
+        return exchange != null && exchange.isRoundTripBound();
+    }
+
+    @Override
     public void onFailed(RequestException failure) {
         this.failure = failure;
         ProduceExchange owner = Objects.requireNonNull(exchange);

@@ -123,6 +123,10 @@ public final class ProduceExchange extends Exchange {
         return metadata.getImage();
     }
 
+    boolean isRoundTripBound() {
+        return appends.size() == 1 && getConnection().isRoundTripBound();
+    }
+
     void finishAppend(int appendThrottleTimeMs) {
         throttleTimeMs = Math.max(throttleTimeMs, appendThrottleTimeMs);
         if (--pendingCount == 0) {

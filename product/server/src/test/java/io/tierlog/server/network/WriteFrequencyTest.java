@@ -35,6 +35,19 @@ class WriteFrequencyTest {
         assertThat(isInfrequentAfterPolledRequests(4)).isFalse();
     }
 
+    @Test
+    void classifiesOnlyAFrequentWriterWithoutPipeliningAsRoundTripBound() {
+        assertThat(frequency.isRoundTripBound()).isFalse();
+        assertThat(isInfrequentAfterRequests(3)).isFalse();
+        assertThat(frequency.isRoundTripBound()).isTrue();
+
+        frequency.recordPipelining();
+        assertThat(frequency.isRoundTripBound()).isFalse();
+
+        assertThat(isInfrequentAfterRequests(10)).isFalse();
+        assertThat(frequency.isRoundTripBound()).isFalse();
+    }
+
     private boolean isInfrequentAfterPolledRequests(int idleMs) {
         for (int count = 0; count < 200; count++) {
             frequency.recordRequest(clock);

@@ -252,6 +252,11 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     }
 
     @Override
+    public void expediteSync() {
+        wal.expediteWrite();
+    }
+
+    @Override
     public void setClusterTimeMs(long timeMs) {
         producers.setClusterTimeMs(timeMs);
     }

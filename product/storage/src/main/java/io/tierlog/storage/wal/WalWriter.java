@@ -6,10 +6,12 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Timer;
 import io.tierlog.common.io.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends records to the {@link TailRing} and commits them in groups, with one synced write at a time. Owned by the
@@ -70,6 +72,8 @@ public final class WalWriter {
     private long frameOmittedBytes;
     private long bodyChecksum;
     private boolean isWriteScheduled;
+    private boolean isExpedited;
+    private @Nullable Timer pacingTimer;
     private long syncIntervalNanos;
     private long lastWriteNanos;
 
@@ -110,6 +114,19 @@ public final class WalWriter {
 
     public void setSyncIntervalNanos(long intervalNanos) {
         syncIntervalNanos = intervalNanos;
+    }
+
+    /** Starts the write of the unsealed records without waiting for the sync interval. */
+    public void expediteWrite() {
+        if (endPosition == sealedPosition) {
+            return;
+        }
+        isExpedited = true;
+        if (pacingTimer != null) {
+            pacingTimer.cancel();
+            pacingTimer = null;
+            loop.execute(this::startWrite);
+        }
     }
 
     public long getEndPosition() {
@@ -231,14 +248,16 @@ public final class WalWriter {
     private void paceWrite() {
         long delayNanos =
                 lastWriteNanos + syncIntervalNanos - environment.clock().getMonotonicNanos();
-        if (delayNanos > 0) {
-            loop.schedule(delayNanos, this::startWrite);
+        if (delayNanos > 0 && !isExpedited) {
+            pacingTimer = loop.schedule(delayNanos, this::startWrite);
         } else {
             startWrite();
         }
     }
 
     private void startWrite() {
+        pacingTimer = null;
+        isExpedited = false;
         Frame frame = new Frame(sealedPosition, endPosition, sealedPosition - omittedBytes);
         long length = endPosition - sealedPosition;
         frameOmittedBytes = 0;

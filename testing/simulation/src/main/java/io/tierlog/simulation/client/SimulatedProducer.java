@@ -147,6 +147,11 @@ public final class SimulatedProducer {
                 REQUEST_TIMEOUT_MS / 2,
                 new AppendCallback() {
                     @Override
+                    public boolean isRoundTripBound() {
+                        return producerId % 2 == 0;
+                    }
+
+                    @Override
                     public void onAppended(
                             long baseOffset, long logAppendTimeMs, long logStartOffset, int throttleTimeMs) {
                         target.sendResponse(() -> handleAcknowledgement(batch, baseOffset));
