@@ -204,6 +204,12 @@ public final class Broker {
         return metadataClient;
     }
 
+    /** Returns whether a shard has at least 6,000 appends per second. Thread-safe. */
+    public boolean isBusy() {
+        return shards.stream()
+                .anyMatch(shard -> shard.getReplication().getPacing().isBusy());
+    }
+
     public BrokerHealth getHealth() {
         return health;
     }

@@ -18,6 +18,7 @@ import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.runtime.http.HttpServer;
 import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.system.DirectoryLock;
+import io.tierlog.runtime.system.HeapPages;
 import io.tierlog.runtime.system.SystemEnvironment;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ListenerSecurity;
@@ -123,6 +124,7 @@ public final class BrokerProcess implements AutoCloseable {
         }
         forwardedRequests.setHandlers(server::createBackgroundTable, broker::getImage);
         LogService firstShard = broker.getLogServices().getFirst();
+        HeapPages.prefaultUnderLoad(firstShard.getEventLoop(), broker::isBusy);
         BrokerMonitor monitor =
                 BrokerMonitor.start(config.nodeId(), firstShard, environment.metrics(), broker.getTiering()::getStatus);
         ShardMetadata metadata = server.createMetadata(firstShard);

@@ -64,7 +64,7 @@ public final class Pacing {
         return recentAppends;
     }
 
-    /** Returns whether the last tick had at least 6,000 appends per second. */
+    /** Returns whether the last tick had at least 6,000 appends per second. Callable from any thread. */
     public boolean isBusy() {
         return loadFraction >= 0.5;
     }

@@ -40,15 +40,16 @@ final class NativeBuffers {
         ByteBuffer buffer =
                 allocateBuffer(capacityBytes).alignedSlice(alignmentBytes).slice(0, sizeBytes);
         if (alignmentBytes == HUGE_PAGE_BYTES) {
-            requestHugePages(MemorySegment.ofBuffer(buffer));
+            // A system without transparent huge pages returns an error, and the buffer keeps small pages.
+            adviseMemory(MemorySegment.ofBuffer(buffer), MADV_HUGEPAGE);
         }
         return buffer;
     }
 
-    /** A system without transparent huge pages returns an error, and the buffer keeps small pages. */
-    private static void requestHugePages(MemorySegment memory) {
+    /** Calls madvise, and returns whether it succeeded. */
+    static boolean adviseMemory(MemorySegment memory, int advice) {
         try {
-            int _ = (int) MADVISE.invokeExact(memory, memory.byteSize(), MADV_HUGEPAGE);
+            return (int) MADVISE.invokeExact(memory, memory.byteSize(), advice) == 0;
         } catch (Throwable error) {
             throw new LinkageError("Cannot call madvise", error);
         }
@@ -76,8 +77,8 @@ final class NativeBuffers {
         }
     }
 
-    static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
 }
