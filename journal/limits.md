@@ -37,4 +37,4 @@ frames, unwritten responses and connections, before the crash only. It also fill
 `DocumentedLimitsTest` took 197 s on 32 CPUs with a load average of about 110, and its slowest refusal 4.2 s. There, a blocked shard lost its leadership after 1.33, 1.36 and 1.50 s
 (`PartialFailureTest`), and the 2,000 consumers of `ConsumerFanOutTest`, which has 1 GiB, also passed once on a broker with the default memory and JVM options.
 
-No test waits for the 5 min of a fetch. No test fills all shares of the heap at once; together they leave the collector 4%, without the queues of background requests.
+The timeouts of TLS handshakes, logins, node handshakes and HTTP requests elapse in `DocumentedLimitsTest`, with both sizes. No test waits for the 5 min of a fetch, whose value `FetchHandlerTest` checks, or for the 10 idle minutes. No test fills all shares of the heap at once; together they leave the collector 4%, without the queues of background requests.

@@ -258,10 +258,14 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         return new ReadSession.FetchOptions(
                 Math.clamp(request.minBytes(), 0, Math.max(1, maxBytes)),
                 maxBytes,
-                mayWait ? Math.clamp(request.maxWaitMs(), 0, MAX_WAIT_MS) : 0,
+                mayWait ? limitWaitMs(request.maxWaitMs()) : 0,
                 context.getVersion() >= FIRST_FOLLOWER_READ_VERSION,
                 request.rackId(),
                 request.isolationLevel() == IsolationLevel.READ_COMMITTED.id());
+    }
+
+    static int limitWaitMs(int requestedWaitMs) {
+        return Math.clamp(requestedWaitMs, 0, MAX_WAIT_MS);
     }
 
     private static boolean hasPartitions(MetadataImage image, FetchTopic requestTopic, boolean usesTopicIds) {

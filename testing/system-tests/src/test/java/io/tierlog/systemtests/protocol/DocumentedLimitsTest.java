@@ -81,6 +81,7 @@ class DocumentedLimitsTest {
         verifyLimits(limits);
         restartNodes();
         verifyLimits(limits);
+        new TimeLimits(access.cluster()).verifyLimits();
     }
 
     /** Returns the budget that the broker derives; it inherits the open file limit of this process. */
