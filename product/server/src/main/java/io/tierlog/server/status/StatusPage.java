@@ -26,14 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The read-only status page of a broker: static files, and the document that they poll. Owned by the HTTP event loop. */
 public final class StatusPage {
-    /**
-     * Viewers share one document, so the cluster's work does not grow with their number. A document costs about 0.02 ms of CPU
-     * time for each partition; with this lifetime that is below 1% of the time, and so outside the producers' 99th percentile.
-     */
-    private static final long LIFETIME_MS_PER_PARTITION = 3;
-
-    private static final long MIN_LIFETIME_MS = 1000;
-    private static final long MAX_LIFETIME_MS = 10_000;
+    /** Viewers share one document for this long, so the cluster's work does not grow with their number. */
+    private static final Duration DOCUMENT_LIFETIME = Duration.ofSeconds(1);
 
     /** The content of {@code /status.json}; {@code cluster} is the document of {@code status --json}. */
     record Document(long timeMs, int brokerId, ClusterStatus cluster) {}
@@ -45,7 +39,6 @@ public final class StatusPage {
     private final Clock clock;
     private final DescriptionExchange exchange;
     private @Nullable CompletableFuture<HttpContent> document;
-    private Duration lifetime = Duration.ZERO;
 
     private StatusPage(
             EventLoop loop,
@@ -91,7 +84,7 @@ public final class StatusPage {
             document = Futures.completeOn(loop, Futures.startOn(metadata.getEventLoop(), this::describeCluster))
                     .thenCompose(this::createDocument);
             loop.handleCompletion(
-                    document, _ -> loop.schedule(lifetime, () -> document = null), _ -> document = null);
+                    document, _ -> loop.schedule(DOCUMENT_LIFETIME, () -> document = null), _ -> document = null);
         }
         return document;
     }
@@ -106,11 +99,6 @@ public final class StatusPage {
 
     private CompletableFuture<HttpContent> createDocument(Metadata snapshot) {
         long timeMs = clock.getWallClockMillis();
-        long partitionCount = snapshot.description().topics().stream()
-                .mapToLong(topic -> topic.partitions().size())
-                .sum();
-        lifetime = Duration.ofMillis(
-                Math.clamp(partitionCount * LIFETIME_MS_PER_PARTITION, MIN_LIFETIME_MS, MAX_LIFETIME_MS));
         Map<Integer, BrokerDescription> descriptions = new HashMap<>();
         CompletableFuture<?>[] fetches = snapshot.brokers().stream()
                 .filter(broker -> broker.status() != BrokerRegistration.Status.FENCED)
