@@ -169,6 +169,7 @@ public final class ProduceExchange extends Exchange {
                 return;
             }
             PartitionAppend append = appends.get(position);
+            getConnection().setCompresses(append.isCompressed(frame));
             sliceBatchCount++;
             sliceBytes += append.getRecordsBytes();
             CompletableFuture<Void> validation = startAppend(append);
