@@ -58,7 +58,6 @@ public final class ClientConnection {
     private @Nullable ShardState shardState;
     private State state = State.OPEN;
     private int startedRequestCount;
-    private boolean compresses;
     private boolean paced;
     private boolean flushScheduled;
     private boolean throttled;
@@ -142,7 +141,7 @@ public final class ClientConnection {
             writeFrequency.recordPipelining();
         }
         writeFrequency.recordRequest(shard.getClock());
-        int loopIndex = shardIndex != NO_SHARD && (writeFrequency.isInfrequent() || compresses)
+        int loopIndex = shardIndex != NO_SHARD && writeFrequency.isInfrequent()
                 ? shard.getConnectionLoopIndex(shardIndex)
                 : shardIndex;
         if (affinity.recordRequest(loopIndex, shard.getIndex()) && shardState == null && !isClosed()) {
@@ -153,11 +152,6 @@ public final class ClientConnection {
     /** Returns whether this is a frequent writer that sends each request after the response to the previous one. */
     public boolean isRoundTripBound() {
         return writeFrequency.isRoundTripBound();
-    }
-
-    /** A writer of compressed batches moves to a connection loop, which then decompresses them for the validation. */
-    public void setCompresses(boolean isCompressed) {
-        compresses = isCompressed;
     }
 
     /** Starts no further request for {@code throttleTimeMs}. */

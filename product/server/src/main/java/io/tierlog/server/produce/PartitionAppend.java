@@ -65,10 +65,6 @@ final class PartitionAppend implements AppendCallback {
         return recordsBytes;
     }
 
-    boolean isCompressed(ByteBuf frame) {
-        return recordsBytes >= RecordBatches.HEADER_BYTES && RecordBatches.getCodecId(frame, recordsIndex) != 0;
-    }
-
     boolean hasZstdRecords(ByteBuf frame) {
         return recordsBytes >= RecordBatches.HEADER_BYTES
                 && RecordBatches.getCodecId(frame, recordsIndex) == CompressionType.ZSTD.id;

@@ -169,7 +169,6 @@ public final class ProduceExchange extends Exchange {
                 return;
             }
             PartitionAppend append = appends.get(position);
-            getConnection().setCompresses(append.isCompressed(frame));
             sliceBatchCount++;
             sliceBytes += append.getRecordsBytes();
             CompletableFuture<Void> validation = startAppend(append);
