@@ -106,7 +106,7 @@ final class ReadAhead {
         // Refilling in steps keeps the GETs large.
         if (missingBytes >= Math.max(chunkBytes, Math.min(config.maxRangeBytes(), windowBytes / 2))) {
             long stepBytes = missingBytes < config.maxRangeBytes()
-                    ? Math.min(Math.min(2 * windowBytes, readBytes / 2) - requestedBytes, config.maxRangeBytes())
+                    ? missingBytes
                     : missingBytes - missingBytes % config.maxRangeBytes();
             requestedBytes += requestRange(read, footer.identity().startOffset(), position + requestedBytes, stepBytes);
         }
