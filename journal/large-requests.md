@@ -68,6 +68,7 @@ One run of each option:
 | `-XX:MaxNewSize=64m -XX:MaxTenuringThreshold=2` | 80 to 195 | 595 | No gain |
 | `-XX:+AlwaysPreTouch` | 47 to 91 | 475 | Rejected: a broker started 3 to 5 s later, and the controllers paused for up to 509 ms when their heaps grew |
 
+The floor of this design is the copying of 150 MB of new replicas: the pauses of 47 to 91 ms with touched pages, on top of the 33 to 58 ms that other clients wait without any request.
 Smaller replicas, whose tiering and scrubbing state is created at the first write, or a concurrent collector would be the next steps.
 
 **A coordinator handles a request in one task.** With 29,900 topics each pass of lookups in the image's trees takes 30 to 50 ms, and a commit or a transaction makes several.

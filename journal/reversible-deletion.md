@@ -63,3 +63,15 @@ before the generator's final comparison of digests.
 The guess that the HTTP thread takes the shard's CPU time was wrong or incomplete: the lower priority gained nothing. The commit "Convert status documents on a
 background thread" has that conversion, and the next one removes it. Sampling the lag of 1.5 million offsets does not show in p99. Scrapes (55 KB) and the page (1.7 MB, from a description of
 every replica on every broker) were not measured apart. The next thing to try is a smaller document: only the leaders' replicas, and only the rows that the page shows.
+
+**Profile.** One document of 1.6 MB costs the serving broker 42 ms on its HTTP thread, 10 ms on its shard and 35 ms of compilation, and each other broker 7, 8 and 30 ms. A scrape takes 14 to 17 ms of the HTTP thread.
+**Floor.** Work stays outside the 99th percentile only if it delays the shard for less than 1% of the time, which is 20 ms for each poll of 2 s. The shard's own part is below that; the rest needs a free CPU.
+
+**Fewer documents** (05f0ecdb, removed by e23577a4): viewers share one for 3 ms per partition, so for 9 s instead of 1 s. Two clusters ran at the same time on separate CPUs of one machine, with two CPUs for each broker and no tunneled network.
+
+| Variant | p99 in ms, unobserved and then observed |
+|---|---|
+| 1 s | 79, 62; 50, 53; 922, 199 |
+| 9 s | 88, 61; 54, 55; 885, 200 |
+
+The machine's noise moved both clusters alike, and hides any effect of being observed; the third pair is disturbed. But a fifth of the documents gave the same p99 within 3 ms in all three observed periods, so the staler page was removed.
