@@ -196,7 +196,6 @@ public record MetadataImage(
         return topic != null && topic.name().equals(name) ? topic : null;
     }
 
-    /** Also returns a deleted topic that is not purged yet. {@link #topicIdsByName} has no such topic. */
     /** The offsets topic holds the decisions of the transactions on topics with {@code remote.ack.enable}. */
     public boolean hasRemoteAcknowledgements(Topic topic) {
         return topic.name().equals(Topic.OFFSETS_TOPIC_NAME)
@@ -204,6 +203,7 @@ public record MetadataImage(
                 : topic.config().remoteAckEnabled();
     }
 
+    /** Also returns a deleted topic that is not purged yet. {@link #topicIdsByName} has no such topic. */
     public @Nullable Topic getTopic(UUID topicId) {
         return topics.get(topicId);
     }
