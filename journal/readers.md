@@ -81,3 +81,18 @@ caches; 475 and 497 MB/s were delivered). Two alternating pairs, one 6 s step pe
 
 The means are within 10%, but single steps differ by up to 26% in both directions. The highest rate under 50 ms was 15,000 and 20,000 without jobs, and 25,000 and 20,000 with them.
 So no cost was found, and these runs are too few and too short to bound it at 10%.
+
+**Live traffic on one machine** of 32 CPUs (shortly before f4cbee16): three brokers on 2 CPUs each, two readers on 4, MinIO on 5, and the generators on the rest. Three alternating pairs of 8 s steps; the 500 jobs read 500 MB/s
+from 8 GB of history, and every run was verified. p99 in ms.
+
+| Records/s | Without jobs | With jobs |
+|---|---|---|
+| 20,000 | 20, 13, 18 | 43, 18, 75 |
+| 90,000 | 50, 39, 52 | 399, 53, 4,391 |
+| 110,000 | 38, 37, 64 | 979, 42, 8,585 |
+| 130,000 | 128, 51, 1,974 | 684, 90, 9,241 |
+| 150,000 | 76, 59, 2,998 | 1,196, 696, 8,978 |
+
+**Here the 10% are missed.** The hypervisor took 3 to 15 CPUs during the third run with jobs and up to 4 during the one before; the first three runs were not sampled. In the second pair, where it took at most 1.1 during the jobs, the highest passing rate
+was the same, but p99 up to it was 15 to 40% higher. The readers used 1.5 cores and the store 1.2 instead of 0.2, while the brokers used 4.3 at 110,000 records/s against about 4.2 without jobs. Brokers serve no byte of the replay, so the floor is no
+change at all; what remains is the shared host and store. Readers belong on their own machines.
