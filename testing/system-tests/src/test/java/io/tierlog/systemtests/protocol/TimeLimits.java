@@ -6,6 +6,7 @@ import io.tierlog.cli.cluster.ClusterLayout;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.systemtests.harness.SecuredCluster;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
@@ -43,7 +44,7 @@ record TimeLimits(SecuredCluster cluster) {
         long startNanos = System.nanoTime();
         try (Socket socket = startsTls
                 ? cluster.createTlsContext().getSocketFactory().createSocket(ClusterLayout.HOST, port)
-                : new Socket(ClusterLayout.HOST, port)) {
+                : new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket.setSoTimeout((int) readTimeout.toMillis());
             if (socket instanceof SSLSocket tlsSocket) {
                 tlsSocket.startHandshake();
