@@ -180,7 +180,8 @@ The first 3,200 seeds had passed but one. Of 100,000 on commit bfbf405, 71 faile
 
 ## 100,000 seeds with transactions, purges and compressed segments
 
-3,200 seeds had passed. Of 100,000 shortly after 6d5ee56c, six failed. Each of the three faults of the product now has a scenario that fails without its change.
+3,200 seeds had passed. A run of 100,000 shortly after 6d5ee56c found six failures, but never printed its summary: each simulated broker leaked its native zstd contexts, and a repetition
+showed the processes being killed at 32 GB, which at first looked like a pass. Each of the three faults of the product now has a scenario that fails without its change.
 
 | Cause | Seeds | Change |
 |---|---|---|

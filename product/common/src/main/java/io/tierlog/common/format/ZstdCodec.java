@@ -8,10 +8,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,7 @@ public final class ZstdCodec {
     private static final int ZSTD_LEVEL = 1;
 
     private static final int MAX_ZSTD_HEADER_BYTES = 18;
+    private static final Cleaner CLEANER = Cleaner.create();
 
     private final ByteBufAllocator allocator;
     private final Queue<ZstdCompressCtx> idleCompressors = new ConcurrentLinkedQueue<>();
@@ -30,6 +34,13 @@ public final class ZstdCodec {
 
     public ZstdCodec(ByteBufAllocator allocator) {
         this.allocator = allocator;
+        CLEANER.register(this, createRelease(idleCompressors, ZstdCompressCtx::close));
+        CLEANER.register(this, createRelease(idleDecompressors, ZstdDecompressCtx::close));
+    }
+
+    /** The collector does not free the native memory of a context. */
+    private static <T> Runnable createRelease(Queue<T> contexts, Consumer<T> closer) {
+        return () -> Stream.generate(contexts::poll).takeWhile(Objects::nonNull).forEach(closer);
     }
 
     /** Returns a new buffer with the readable bytes of {@code source} compressed, or null if that saves under 1/8. */
