@@ -1,7 +1,104 @@
 # Ingest rates after 0.1.0
 
-The targets were 8 times Kafka's rate on fleet, 4 times on gateway and 3 times on bulk, with no other load slower than on 0.1.0. All runs are
-verified and, except the profiles, come from a 32-CPU virtual machine that ran nothing else. Cores are the sum over three brokers, of 6.
+The targets were 8 times Kafka's rate on fleet, 4 times on gateway and 3 times on bulk, with no other load slower than on 0.1.0. **All four are missed.** All runs are
+verified and, unless a section names another, come from a 32-CPU virtual machine that ran nothing else. Cores are the sum over three brokers, of 6.
+
+## Final measurement
+
+A step has three windows of 4 s, and a cell has the middle p99 in ms of each of three runs. Tierlog's metrics were scraped every 5 s. Kafka, 0.1.0 and 6d5ee56c alternated, after 45 s of warm-up at their first rate.
+The host withheld 2 to 4 CPUs during the second gateway run of both Tierlog versions, and 2.5 during the first bulk run of Kafka and 6d5ee56c.
+
+| Gateway, records/s | 90,000 | 115,000 | 145,000 | 180,000 | 205,000 | 230,000 |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 15, 34, 15 | 18, 43, 24 | 20, 33, 1,597 | | | |
+| 6d5ee56c | | | 180, 8,389, 38 | 59, 1,638, 37 | 889, 7,635, 65 | 1,073, 8,978, 352 |
+| 6f9c43b4 | 23, 25, 29 | 49, 23, 49 | 60, 30, 43 | 72, 40, 56 | | |
+
+| Fleet, records/s | 60,000 | 75,000 | 80,000 | 90,000 | 95,000 | 110,000 | 125,000 |
+|---|---|---|---|---|---|---|---|
+| 0.1.0 | 11, 13, 10 | 21, 29, 17 | | 2,540, 23, 25 | | | |
+| 6d5ee56c | | | 94, 23, 1,761 | | 26, 23, 395 | 41, 37, 1,057 | 6,685, 5,079, 4,489 |
+| 6f9c43b4 | 27, 19, 22 | 27, 22, 29 | | 30, 22, 172 | | 3,162, 1,253, 3,342 | |
+
+| Kafka | | | |
+|---|---|---|---|
+| Gateway at 45,000; 60,000; 75,000 | 4,588, 63, 44 | 131, 103, 61 | 918, 791, 87 |
+| Fleet at 11,000; 14,000; 18,000 | 16, 16, 23 | 15, 39, 61 | 20, 2,040, 70 |
+
+Bulk gave 206, 239 and 328 MB/s for Kafka, 189, 351 and 226 for 0.1.0, and 312, 389 and 409 for 6d5ee56c.
+
+**The first ladders were badly chosen.** They assumed the single runs of [compressed segments](compressed-segments.md), so 6d5ee56c warmed up at its limit, and the ladders of 0.1.0 ended at a step that it passed.
+6f9c43b4 therefore ran again from the first rates of 0.1.0, after 40 s of warm-up, but alone and on another machine. Its third run had two windows per step, and the cell has the worse. That run went on for ten minutes at 80% of the best of the other two:
+
+| | p50, p99, p99.9, ms | 10 s intervals under 50 ms; the worst | Cores | Disk, MB/s | Uploaded per byte of values | Upload backlog |
+|---|---|---|---|---|---|---|
+| gateway, 144,000 | 12, 27, 48 | 59 of 60; 52 ms | 3.97 | 599 | 0.54 | 0 |
+| fleet, 72,000 | 9, 20, 32 | 60 of 60; 36 ms | 4.55 | 307 | 0.55 | 0 |
+
+0.1.0 was not run for ten minutes. On this disk it stalled only once, at 917 MB/s; on [another](#what-stops-010-disk-bytes) it did from 115,000 records/s. So a third fewer disk bytes raise the rate only where the disk is the limit,
+and where it is not, the tail upload probably takes the CPU time that the other changes saved.
+
+### Profile and roofline
+
+| Thread cores | Gateway, 180,000 records/s | Fleet, 110,000 records/s | Bulk, 409 MB/s |
+|---|---|---|---|
+| Shards | 2.11 | 1.86 | 1.54 |
+| Connection loops | | 2.10 | 0.25 |
+| Segment writes, with zstd | 0.91 | 0.55 | 1.71 |
+| Tail encoder | 0.60 | 0.37 | |
+| WAL | 0.33 | 0.27 | |
+| Uploads and the S3 client | 0.17 | | 0.50 |
+| JIT compiler | 0.14 | | 0.51 |
+| All, with the pools under 3% | 4.51 | 5.47 | 4.87 |
+| Rate at six cores | 240,000 | 120,000 | 500 MB/s |
+
+- **Gateway** delivers 230,000 records/s on 4.7 cores, but a Produce request then takes 5.6 to 6.8 ms in the broker, and the busiest key needs 5.6 ms at the client. A sync takes 0.6 ms.
+  Designs: [blocks that are compressed once, and compressed WAL frames](compressed-segments.md#designs); [tail objects from those blocks](tail-objects.md#copying-the-blocks-of-small-writes-rejected).
+- **Fleet** is bounded by CPU time below its target of 125,000. Designs: [interval polling, separate CPUs and io_uring](interval-polling.md); the same tail objects.
+- **Bulk** needs 8.4 ns per byte for 3 times Kafka's rate, and takes 11.9. Designs: [compression on every replica, and only on the leader](compressed-segments.md#designs).
+
+Not measured: the highest rates with incompressible records, compressing producers or 4 CPUs per broker, and the failover gaps at 80% of the highest rate.
+
+### Three brokers on separate machines
+
+Virtual machines with 4 CPUs: three brokers in three racks, three generators with the traffic of [full scale](measurements-0.1.0.md#full-scale), and one for MinIO and a single controller. p99 in ms of 24 s, in three alternating runs.
+
+| MB/s per broker | 25 | 33 | 40 | CPUs withheld from the worst broker |
+|---|---|---|---|---|
+| 0.1.0 | 799, 268, 46 | 442, 3,637, 52 | 3,310, 3,523, 387 | 1.05, 1.60, 0.47 |
+| 6d5ee56c | 105, 181, 49 | 54, 381, 87 | 95, 193, 77 | 0.41, 0.72, 0.34 |
+| The relay, before, between and after | | | 81, 177, 106, 122 | |
+
+Only the third pair was disturbed alike. The relay is the floor, and missed 50 ms itself. At 40 MB/s one broker's shards took 0.77 cores, segment writes 0.39, the tail encoder 0.10 and the machine's network tunnel 0.36.
+[Full scale](full-scale.md#three-and-twelve-brokers-with-demotion-and-replica-groups) has the two designs.
+
+### Other inputs
+
+6d5ee56c and 0.1.0 alternated on virtual machines with 8 CPUs, one for each load. Brokers had 2 CPUs each, the store and the controllers the other two, and the generator all eight, with 4 producers and 2 consumers.
+Each run measured 20 s after 40 s. The hosts withheld 0 to 3.4 CPUs, which explains most of the worst runs. The 500 topics had one partition each, and their own small client with one producer, which checked every record's topic and offset.
+
+| Load, records/s | p99 of 0.1.0, ms | p99 | Median cores of 0.1.0 | Median cores |
+|---|---|---|---|---|
+| 100 random bytes, 40,000 | 28 | 31 | 1.70 | 2.17 |
+| 800 KB, 20 | 23, 16 | 27, 59, 31 | 0.29 | 0.67 |
+| Fleet on a 100 ms tick, 6,000 | 18, 28, 24 | 29, 49, 51 | 0.49 | 0.98 |
+| gzip, 4,000 | 13, 18, 12 | 30, 17, 23 | 1.32 | 1.72 |
+| snappy, 10,000 | 29, 60, 16 | 444, 31, 23 | 1.44 | 1.88 |
+| One partition, 20,000 | 4,063, 6, 15 | 108, 7, 2,638 | 0.86 | 1.10 |
+| 500 topics, 3,000 | 12, 17, 12 | 18, 19, 32 | 0.80 | 1.10 |
+| Ten consumer sets, 3,000 | 25, 15, 19 | 51, 24, 27 | 1.72 | 1.98 |
+| TLS, 10,000 | 13, 27, 23 | 23, 78, 14 | 1.44 | 1.86 |
+
+| | 0.1.0 | 6d5ee56c |
+|---|---|---|
+| A consumer 30 s behind 10,000 records/s, MB/s | 417, 383, 376 | 153, 169, 143 |
+| 8 replay jobs beside 2,000 records/s, MB/s | 1,102, 1,110, 1,019 | 869, 956, 837 |
+| Restart at 5,000 records/s, seconds until it serves | 5.4, 5.3, 6.3 | 5.9, 6.8, 6.2 |
+
+- **Each load of the first table takes 0.24 to 0.5 more cores**, of which up to 0.1 is the compiler and 0.06 the S3 client. The shards take about the same time, except in the two lightest loads. lz4 and zstd were not compared.
+- **The versions do different work in this window.** A segment now closes at the latest after half to all of `retention.ms`, which the benchmark sets to 60 s; 0.1.0 waited for 0 to 300 s. So every partition uploads between 30 and 60 s.
+- **The lagging consumer** therefore reads more from the store: one broker delivered 10.7 MB from there instead of 2.8, in one run on a busy machine. That is the probable cause; a run with a long retention would confirm it.
+- **Replay is 21% slower** at the same CPU use, and its cause was not found. **Restart is 16% slower**, as [before](#other-loads-against-010).
 
 ## What stops 0.1.0: disk bytes
 

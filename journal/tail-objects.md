@@ -50,3 +50,24 @@ was 0.9 s at 3.4 s after the store's return, and stayed below 1.3 s. Two minutes
 **CPU time** (9dcccc0c against 4da3a2b0 with the polling fix; one ladder each on a quiet machine, 8 MiB segments). The tail threads took 0.32 cores at 85,000 records/s of
 `fleet` and 0.33 at 110,000 of `gateway`, where the brokers used 2.75 cores instead of 2.42 (+14%), with the same range of p99. The disk stalled both versions, so no highest
 rate could be compared, and the target of at most 10% is not shown. Since d24b4a4b large writes reuse their segment blocks; that was not measured by itself.
+
+## Copying the blocks of small writes (rejected)
+
+The leader compresses small writes twice, for the segment and for the tail object. The second pass takes 0.6 of 4.5 cores at 180,000 `gateway` records/s. In 29693c08, removed by c0de832f,
+three of four collections took only flushed batches. The fourth flushed each partition with 128 KiB of new batches, three at a time and for at most 200 ms, and copied the blocks.
+
+Both variants alternated in one cluster on the quiet machine, in steps of three 3 s windows; the table has each step's middle p99. The run was verified.
+
+| Records/s | p99, ms: compress again | Copy | Cores: compress again | Copy | Share still compressed twice |
+|---|---|---|---|---|---|
+| gateway, 145,000 | 209 | 24 | 4.53 | 3.87 | 0 |
+| 180,000 | 75, 91, 86 | 1,950, 631, 319 | 4.41 to 4.47 | 4.02 to 4.35 | 0.24 |
+| 205,000 | 3,768, 1,393 | 49, 2,408 | 4.37, 4.76 | 4.28, 4.41 | 0.27 |
+| 230,000 | 2,212 | 5,112 | 4.70 | 4.48 | 0.40 |
+| fleet, 95,000 | 146 | 42 | 5.34 | 5.29 | 0.55 |
+| 110,000 | 2,294, 5,079, 1,188 | 1,278, 729, 362 | 5.40 to 5.55 | 5.44 to 5.55 | 0.43 to 0.57 |
+| 125,000 | 2,408 | 283 | 5.62 | 5.64 | 0.53 |
+
+The first step of each workload that compressed again came 50 s into the run, when the first segments upload. Copying saves about 5% of gateway's CPU time and helps fleet, but it lost all three pairs at 180,000. The sampled recovery point
+rose from a typical 1.0 to 1.4 s to 1.4 to 1.9 s, and the design takes about 200 lines. The guess was that the flushes would fit into 200 ms; the share that was still compressed twice suggests that they do not. They also send a
+second's blocks to the followers at once, in front of live batches, which probably explains the p99. Flushes that are spread over the second were not tried.
