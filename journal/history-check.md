@@ -4,12 +4,12 @@
 
 The simulator and the scenario tests share their authors' assumptions, and the simulator replaces the sockets, the disks, Ratis and
 the clients. A wrong assumption about any of them passes both. This check was written from the requirements and the user documents,
-without reading the product's source. Its recorder and checker import no class of the product.
+without reading the product's source. Its checker imports no class of the product, and its recorder only the client of the operator API.
 
 ## Workload
 
 One process runs about 25 stock Java clients on one monotonic clock, against 17 partitions of four topics: 256 KiB segments that
-are evicted after 1 s, 4 MiB segments that stay local for 60 s, 20 s retention, and one that DeleteRecords trims.
+are evicted after 1 s, 4 MiB segments that stay local for 60 s, 20 s retention, and one that DeleteRecords trims and the brokers recompress.
 
 | Clients | Purpose |
 |---|---|
@@ -19,6 +19,8 @@ are evicted after 1 s, 4 MiB segments that stay local for 60 s, 20 s retention, 
 | 2 groups (classic and KIP-848), each with a member that keeps rejoining | Each commit carries a unique id as its metadata |
 | Admin clients | All six kinds of ListOffsets, DeleteRecords, committed offsets |
 | On a secured cluster, 3 clients of a user who has only Describe | They write, read and delete, also at brokers that have just restarted or lost their disk |
+| 1 writer and 3 scanners of a compacted topic; 2 transactional producers and 4 `read_committed` consumers | They have their own topics, and read from leaders, followers and readers |
+| 1 operator client | Holds, purges, deletes and undeletes one new topic after another, and reads the audit log at the end |
 | 1 final consumer | Reads everything after the faults |
 
 Each record has a unique id as its key. Timestamps are out of order, and 1% are a year old. Some values are null, and a few large.
@@ -48,6 +50,9 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 | A partition has one committing member | No commit is acknowledged that started after another member received the partition, if that member has an acknowledged commit of it | `COMMIT_BY_REPLACED_MEMBER` |
 | A surviving copy is never given up | Each record inside a reported gap is neither in the bucket nor on a disk that was read after the loss | `SURVIVING_COPY_GIVEN_UP` |
 | The recovery point | No gap has a record that was acknowledged with `remote.ack.enable` or, on a healthy store, 2 s before the loss. Tail objects continue the segments | `EARLY_ACKNOWLEDGEMENT`, `RECOVERY_POINT_MISSED`, `HOLE_IN_TAIL` |
+| Compaction keeps each key's latest state | A complete scan has each acknowledged write that no other has followed, and no value without its tombstone | `LOST_RECORD`, `LOST_TOMBSTONE` |
+| Transactions are atomic | No record is read before its commit was requested. A transaction that is acknowledged, or seen anywhere, is whole for every consumer, with its group's offset | `NON_ATOMIC_TRANSACTION` |
+| Holds, purges and undeletes | No removal of held records is accepted. An undelete returns the records above the purge, and the audit log has each acknowledged hold and purge | `UNJUSTIFIED_DELETION`, `LOST_RECORD`, `LOST_AUDIT_EVENT` |
 | Permissions hold during faults | No call without permission succeeds; no user with permission is refused | `UNAUTHORIZED_ACCESS`, `NON_RETRIABLE_ERROR` |
 | A fault costs only time | No producer, live consumer, group or kind of query is without success on a partition for 90 s; live consumers and groups reach the end | `NO_PROGRESS` |
 
@@ -56,6 +61,10 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 Not visible in a history: bounded memory, latency, orphaned objects, retention by size, and a recovery beside
 isolated replicas. Errors that a stock client retries by itself show only as a stall. Fetched commits are checked one way only
 after a timeout: such a request may be applied at any later time, so its reappearance is accepted.
+
+These have tests of their own, but no history combines them with faults: the transaction protocol before KIP-890, clients other than Java's, groups through
+readers, `LogAppendTime`, quotas, changes of users and ACLs, wrong clocks, full disks, `controller add` and `remove`, `broker unregister`, `partition export`
+and `group reset-offsets`. The loss of several disks is in the local histories only.
 
 ## Gaps and restores
 
@@ -169,6 +178,54 @@ That timeout became 16 s after eleven minutes, and no later fault was skipped.
 After a power loss, Ratis sometimes warns that a snapshot has no MD5 file. That is harmless: it then computes the digest while it
 sends the snapshot, which also has a checksum of its own. No node logged an error in either run. One warning in the second showed a
 [race in Ratis](controller-disk-guards.md#a-race-in-ratiss-elections).
+
+## Runs with transactions, compaction and readers
+
+A second person, who had written none of the product, compared the check with the promises that were added after 0.1.0.
+
+| Missing | Now |
+|---|---|
+| Only the local tests ran transactions, compaction and holds, so these had never met a power loss | They are events of the history file, and `record` runs them |
+| Their clients had no progress check, and none used a reader | They have both, and one partition of each transaction is compacted |
+| Any lost tail excused a partial transaction | Not with `remote.ack.enable` |
+| No history lost the controllers and all brokers together | `LostSiteHistoryTest` |
+| `history.faults=all` could refuse every PUT while it awaited a write with `remote.ack.enable`, for 2 minutes | That fault then admits tail objects |
+| The audit log, `compression.type`, corrupted responses for tail objects, `verify` at the end | Added |
+
+Eleven VMs with AMD EPYC cores: three controllers, four brokers (2 cores, 2 shards and 2 GiB each), two readers (1), MinIO behind the fault proxy and the
+recorder (3), at 3,000 records/s, with TLS, SCRAM and ACLs. Two topics had `remote.ack.enable`, and on a third it was switched on and off. A fault started about
+8 s after the last one. A slow broker had 120 ms of network delay or 60 IOPS for 12 s. The store had 30 ms of latency, and after most outages kept failing
+12% of its requests and damaging 6% of its objects' responses.
+
+| | `6d5ee56c` |
+|---|---|
+| Cores of a controller; of the store | 1; 3 |
+| Load | 2,008 s |
+| Power losses: all nine nodes, all brokers, one node | 8, 5, 18 |
+| Network partitions: two-way, one-way | 16, 13 |
+| Pauses; slow brokers; demotions | 13; 11; 9 |
+| Store outages; slow periods | 7; 7 |
+| Erased disks: brokers, controllers | 3, 3 |
+| Rolled-back disks: brokers, controllers | 1, 1 |
+| Disk faults that were skipped, because complete ISRs were not confirmed | 4 |
+| Attempts of `broker drain`, `partition rebalance` and `flush` | 7 |
+| Leader epoch changes in the logs | 830 |
+| Records acknowledged with `acks=all` | 5,334,590 |
+| Records read; from the store | 85.9 million; 36.3 million |
+| Acknowledged commits | 249,088 |
+| Transactions: committed, aborted | 3,290, 1,767 |
+| Complete scans of the compacted topic; undeletes | 1,951; 138 |
+| Longest stall: groups, scans, every other client | 132 s, 110 s, 51 s |
+| Segments that `verify` read; damaged ones; unknown objects | 10,175; 0; 0 |
+| Violations | 24, all `NO_PROGRESS` |
+
+| Finding of the first run | Cause | Outcome |
+|---|---|---|
+| A controller logged four times that an intact snapshot was damaged | It judged by one response. Reading the code for the same kind showed that `partition recover`, `restore` and `verify` judged by their last attempt: after three throttled reads and one corrupted one, a recovery put an intact object's records into its gap (3 of 20 seeds of the new scenario) | Damage needs six equal failures, as for tail objects; otherwise the read fails without a verdict |
+| `NO_PROGRESS`: a scan of the compacted topic took 109 s | Compaction had made no progress for 13 minutes, so each scan read hundreds of objects. With `segment.ms=500` a pass outlasted its leader, and the next leader started again with more | A pass takes at most 64 small segments. A large partition's pass still restarts with its leader |
+| 22 `NO_PROGRESS` of 97 to 131 s in the KIP-848 group, in two episodes | Members had closed while no coordinator ran. Once two in a row kept partitions for their 45 s sessions; once a session followed an outage of about 50 s | As designed: a session does not run during an outage. The limit is unchanged |
+| `NO_PROGRESS`: the final `read_committed` consumer ended 2 records before the end | The recorder allowed it 2 minutes in all, for thousands of small objects | The 2 minutes now apply to a stall, as for the other final consumer |
+| Four times an entry timed out within 10 s of a controller's activation, which prolonged an outage by about 8 s | Probably the single core: in a local restart on one core, compiler threads took half of the first 6 s, but no entry timed out | Not confirmed |
 
 ## Order of system calls
 
