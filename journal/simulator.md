@@ -190,3 +190,6 @@ showed the processes being killed at 32 GB, which at first looked like a pass. E
 | `acks=1` writes filled small disks in the second before a stall is detected, and no follower could catch up | 66137 | Uncommitted bytes are always limited, to an eighth of the capacity |
 | Checker: the log start offset lay in a gap after a segment that left the chain in the same entry | 16762 | It skips that gap |
 | Workload: transactions ran for minutes beside a consumer with small fetches, until the limit of events | 54506, 89463 | They end 30 s after the cluster is healthy |
+
+On f985faa4, with a new process for every 3,125 seeds, 93,750 of the first 100,000 finished, and one failed. In seed 93612 a recovery ran 120 ms after the partition had lost its leader, before a removed replica
+with the longest log had reported it. A recovery now waits 700 ms if any broker is not a replica. That changes the traces, so the 100,000 have not yet passed on one commit.

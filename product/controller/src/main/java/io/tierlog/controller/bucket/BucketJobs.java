@@ -16,6 +16,7 @@ import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +50,7 @@ public final class BucketJobs {
     private final TailDeletionJob tailDeletionJob;
     private final AbortedUploadSearch abortedUploadSearch;
     private final GenerationCheck generationCheck;
+    private final ReportWindow reportWindow;
     private final Host host;
 
     /** Creates the jobs; {@code loop} drops its tasks when the leadership ends, which stops them. */
@@ -87,7 +89,14 @@ public final class BucketJobs {
                 generationCheck,
                 backoffFactory.get(),
                 publisher::getPublishedIndex);
-        this.monitor = new BucketMonitor(loop, worker, store, generationCheck, publisher, backoffFactory);
+        this.monitor = new BucketMonitor(
+                loop,
+                worker,
+                store,
+                generationCheck,
+                publisher,
+                () -> new Backoff(Duration.ofMillis(20), Duration.ofMillis(200), environment.random()));
+        this.reportWindow = new ReportWindow(loop);
         this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
 
@@ -119,6 +128,13 @@ public final class BucketJobs {
     }
 
     private @Nullable CompletableFuture<Void> prepareRecovery(PartitionId partitionId) {
+        CompletableFuture<Void> reports = reportWindow.awaitReports(host.getImage(), partitionId);
+        return reports == null
+                ? searchBucket(partitionId)
+                : reports.thenCompose(_ -> Objects.requireNonNullElse(searchBucket(partitionId), reports));
+    }
+
+    private @Nullable CompletableFuture<Void> searchBucket(PartitionId partitionId) {
         CompletableFuture<Void> search = searchAbortedUploads(partitionId);
         Partition partition = host.getImage().getPartition(partitionId);
         if (partition == null

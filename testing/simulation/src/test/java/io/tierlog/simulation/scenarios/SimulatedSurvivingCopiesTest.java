@@ -123,6 +123,30 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
+    void immediateRecoveryWaitsForTheReportOfARemovedReplica() {
+        long endOffset = getLog(leader).getEndOffset();
+        store.setFaultInjector(call -> call.key().startsWith("metadata/") ? StoreFault.NONE : StoreFault.UNAVAILABLE);
+        eraseDisks(List.of(leader, firstFollower));
+        cluster.sendToController(new ControllerRequest.ReassignPartition(
+                partitionId, List.of(leader.getBrokerId(), firstFollower.getBrokerId())));
+        simulation.runFor(Duration.ofMillis(20));
+
+        store.clearFaults();
+        cluster.startAllNodes();
+        for (int attempt = 0; attempt < 50; attempt++) {
+            operator.sendRecovery(partitionId, false);
+            simulation.runFor(Duration.ofMillis(10));
+        }
+        operator.repeatUntil(
+                "a writable leader",
+                () -> getState().hasWritableLeader(),
+                () -> operator.sendRecovery(partitionId, false));
+
+        assertThat(getRemoteLog().gaps()).allMatch(gap -> gap.startOffset() == endOffset);
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT)
     void recoveryKeepsTheOnlyLogThatSurvivesARestore() {
         long endOffset = getLog(leader).getEndOffset();
         simulation.runFor(Duration.ofSeconds(5));
