@@ -189,7 +189,6 @@ A second person, who had written none of the product, compared the check with th
 | Their clients had no progress check, and none used a reader | They have both, and one partition of each transaction is compacted |
 | Any lost tail excused a partial transaction | Not with `remote.ack.enable` |
 | No history lost the controllers and all brokers together | `LostSiteHistoryTest` |
-| `history.faults=all` could refuse every PUT while it awaited a write with `remote.ack.enable`, for 2 minutes | That fault then admits tail objects |
 | The audit log, `compression.type`, corrupted responses for tail objects, `verify` at the end | Added |
 
 Eleven VMs with AMD EPYC cores: three controllers, four brokers (2 cores, 2 shards and 2 GiB each), two readers (1), MinIO behind the fault proxy and the
@@ -197,27 +196,27 @@ recorder (3), at 3,000 records/s, with TLS, SCRAM and ACLs. Two topics had `remo
 8 s after the last one. A slow broker had 120 ms of network delay or 60 IOPS for 12 s. The store had 30 ms of latency, and after most outages kept failing
 12% of its requests and damaging 6% of its objects' responses.
 
-| | `6d5ee56c` |
-|---|---|
-| Cores of a controller; of the store | 1; 3 |
-| Load | 2,008 s |
-| Power losses: all nine nodes, all brokers, one node | 8, 5, 18 |
-| Network partitions: two-way, one-way | 16, 13 |
-| Pauses; slow brokers; demotions | 13; 11; 9 |
-| Store outages; slow periods | 7; 7 |
-| Erased disks: brokers, controllers | 3, 3 |
-| Rolled-back disks: brokers, controllers | 1, 1 |
-| Disk faults that were skipped, because complete ISRs were not confirmed | 4 |
-| Attempts of `broker drain`, `partition rebalance` and `flush` | 7 |
-| Leader epoch changes in the logs | 830 |
-| Records acknowledged with `acks=all` | 5,334,590 |
-| Records read; from the store | 85.9 million; 36.3 million |
-| Acknowledged commits | 249,088 |
-| Transactions: committed, aborted | 3,290, 1,767 |
-| Complete scans of the compacted topic; undeletes | 1,951; 138 |
-| Longest stall: groups, scans, every other client | 132 s, 110 s, 51 s |
-| Segments that `verify` read; damaged ones; unknown objects | 10,175; 0; 0 |
-| Violations | 24, all `NO_PROGRESS` |
+| | `6d5ee56c` | `1e743ad0` |
+|---|---|---|
+| Cores of a controller; of the store | 1; 3 | 2; 3 |
+| Load | 2,008 s | 1,959 s |
+| Power losses: all nine nodes, all brokers, one node | 8, 5, 18 | 8, 5, 18 |
+| Network partitions: two-way, one-way | 16, 13 | 16, 13 |
+| Pauses; slow brokers; demotions | 13; 11; 9 | 13; 11; 10 |
+| Store outages; slow periods | 7; 7 | 9; 5 |
+| Erased disks: brokers, controllers | 3, 3 | 4, 9 |
+| Rolled-back disks: brokers, controllers | 1, 1 | 1, 0 |
+| Disk faults that were skipped, because complete ISRs were not confirmed | 4 | 3 |
+| Attempts of `broker drain`, `partition rebalance` and `flush` | 7 | 7 |
+| Leader epoch changes in the logs | 830 | 886 |
+| Records acknowledged with `acks=all` | 5,334,590 | 5,249,110 |
+| Records read; from the store | 85.9 million; 36.3 million | 87.4 million; 37.0 million |
+| Acknowledged commits | 249,088 | 231,184 |
+| Transactions: committed, aborted | 3,290, 1,767 | 2,747, 1,480 |
+| Complete scans of the compacted topic; undeletes | 1,951; 138 | 2,288; 152 |
+| Longest stall: groups, scans, every other client | 132 s, 110 s, 51 s | 128 s, 43 s, 34 s |
+| Segments that `verify` read; damaged ones; unknown objects | 10,175; 0; 0 | 10,447; 0; 0 |
+| Violations | 24, all `NO_PROGRESS` | 10, all `NO_PROGRESS` |
 
 | Finding of the first run | Cause | Outcome |
 |---|---|---|
@@ -225,7 +224,18 @@ recorder (3), at 3,000 records/s, with TLS, SCRAM and ACLs. Two topics had `remo
 | `NO_PROGRESS`: a scan of the compacted topic took 109 s | Compaction had made no progress for 13 minutes, so each scan read hundreds of objects. With `segment.ms=500` a pass outlasted its leader, and the next leader started again with more | A pass takes at most 64 small segments. A large partition's pass still restarts with its leader |
 | 22 `NO_PROGRESS` of 97 to 131 s in the KIP-848 group, in two episodes | Members had closed while no coordinator ran. Once two in a row kept partitions for their 45 s sessions; once a session followed an outage of about 50 s | As designed: a session does not run during an outage. The limit is unchanged |
 | `NO_PROGRESS`: the final `read_committed` consumer ended 2 records before the end | The recorder allowed it 2 minutes in all, for thousands of small objects | The 2 minutes now apply to a stall, as for the other final consumer |
-| Four times an entry timed out within 10 s of a controller's activation, which prolonged an outage by about 8 s | Probably the single core: in a local restart on one core, compiler threads took half of the first 6 s, but no entry timed out | Not confirmed |
+| Four times an entry timed out within 10 s of a controller's activation, which prolonged an outage by about 8 s | Probably the single core: in a local restart on one core, compiler threads took half of the first 6 s, but no entry timed out | Not confirmed; it did not recur with two cores |
+
+The second run had the same fault lists and seeds, and the changes above. Its ten violations are one episode on five partitions of the KIP-848 group, of 93 and 128 s.
+It spans three power losses on all nodes and the expiry of two members that had not left, and ended with the second expiry. So the check does not pass its
+90 s limit under this schedule. To tell such a stall from a defect, the history would need the times at which members close.
+
+Two false errors remain in the logs. The bucket check at a node's start reports a single corrupted response. And a controller once reported a snapshot as missing,
+probably because newer ones had replaced it during a slow read; it then writes another.
+
+Sixteen local histories, each with two random disasters and two other faults, had no violation. Seed 61 exceeded the 4 minutes that it was given, and has no result:
+`RESTORE_AFTER_REASSIGNMENT` refuses every PUT and awaits a write, which takes 2 minutes once an earlier fault has set `remote.ack.enable`. That defect of the
+test remains, and also affects `history.faults=all`.
 
 ## Order of system calls
 
