@@ -84,3 +84,8 @@ Several entries in flight do remove the wait. That prototype is unsafe, since a 
 No design was adopted. The runs cannot rank them: the rate of the closed loop was still rising after 80 s, it rose with each system's position in the order, and
 earlier windows of the first table had a p99 of up to 52 ms. With a warm-up of 12 s, which was the first attempt, every figure was several times worse.
 On that second VM, Tierlog's rate was only 1.2 times Kafka's; the published comparison has separate cores for each broker and for the clients.
+
+## Cost for other workloads
+
+Workloads without transactions and compaction may lose 3%. No commit differs by these features alone, so a profile of three brokers (f0d9d223, 18 s each) stands in for an alternating comparison. Their classes and methods were on the stack in 6 of 2,179
+Java samples of `fleet` at 35,000 records/s (0.3%), and in 1 of 1,887 of `gateway` at 60,000. That omits indirect costs, such as larger objects and more compilation.
