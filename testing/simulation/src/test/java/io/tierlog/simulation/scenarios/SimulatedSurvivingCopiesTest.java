@@ -103,10 +103,7 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
     @RepeatedTest(SEED_COUNT)
     void keepsARemovedReplicaUntilARemainingOneHasLed() {
         long endOffset = getLog(leader).getEndOffset();
-        List<Integer> remainingIds = List.of(leader.getBrokerId(), firstFollower.getBrokerId());
-        store.setFaultInjector(call -> call.key().startsWith("metadata/") ? StoreFault.NONE : StoreFault.UNAVAILABLE);
-        eraseDisks(List.of(leader, firstFollower));
-        cluster.sendToController(new ControllerRequest.ReassignPartition(partitionId, remainingIds));
+        removeTheOnlyIntactReplica();
 
         assertNever(
                 "the last copy was deleted", Duration.ofSeconds(5), () -> secondFollower.findLog(partitionId) == null);
@@ -114,21 +111,13 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
         store.clearFaults();
         cluster.startAllNodes();
         simulation.runFor(Duration.ofSeconds(5));
-        operator.repeatUntil(
-                "a writable leader",
-                () -> getState().hasWritableLeader(),
-                () -> operator.sendRecovery(partitionId, false));
-        assertThat(getRemoteLog().gaps()).allMatch(gap -> gap.startOffset() == endOffset);
-        verifyHistory();
+        finishRecoveryWithoutLoss(endOffset);
     }
 
     @RepeatedTest(SEED_COUNT)
     void immediateRecoveryWaitsForTheReportOfARemovedReplica() {
         long endOffset = getLog(leader).getEndOffset();
-        store.setFaultInjector(call -> call.key().startsWith("metadata/") ? StoreFault.NONE : StoreFault.UNAVAILABLE);
-        eraseDisks(List.of(leader, firstFollower));
-        cluster.sendToController(new ControllerRequest.ReassignPartition(
-                partitionId, List.of(leader.getBrokerId(), firstFollower.getBrokerId())));
+        removeTheOnlyIntactReplica();
         simulation.runFor(Duration.ofMillis(20));
 
         store.clearFaults();
@@ -137,13 +126,7 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
             operator.sendRecovery(partitionId, false);
             simulation.runFor(Duration.ofMillis(10));
         }
-        operator.repeatUntil(
-                "a writable leader",
-                () -> getState().hasWritableLeader(),
-                () -> operator.sendRecovery(partitionId, false));
-
-        assertThat(getRemoteLog().gaps()).allMatch(gap -> gap.startOffset() == endOffset);
-        verifyHistory();
+        finishRecoveryWithoutLoss(endOffset);
     }
 
     @RepeatedTest(SEED_COUNT)
@@ -300,5 +283,21 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
         verifyHistory();
         assertThat(getRemoteLog().gaps()).isEmpty();
         survivalCheck.checkRecovery();
+    }
+
+    private void removeTheOnlyIntactReplica() {
+        List<Integer> remainingIds = List.of(leader.getBrokerId(), firstFollower.getBrokerId());
+        store.setFaultInjector(call -> call.key().startsWith("metadata/") ? StoreFault.NONE : StoreFault.UNAVAILABLE);
+        eraseDisks(List.of(leader, firstFollower));
+        cluster.sendToController(new ControllerRequest.ReassignPartition(partitionId, remainingIds));
+    }
+
+    private void finishRecoveryWithoutLoss(long endOffset) {
+        operator.repeatUntil(
+                "a writable leader",
+                () -> getState().hasWritableLeader(),
+                () -> operator.sendRecovery(partitionId, false));
+        assertThat(getRemoteLog().gaps()).allMatch(gap -> gap.startOffset() == endOffset);
+        verifyHistory();
     }
 }
