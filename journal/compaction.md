@@ -26,7 +26,7 @@ The digest is salted SHA-256, of which 96 bits are compared. A faster unkeyed ha
 
 ## Batches
 
-Survivors are merged into batches of 64 KiB, since most of the user's batches hold one record. Removed offsets belong to the following batch.
+Survivors are merged into batches of 64 KiB, since most batches of the target workload hold one record. Removed offsets belong to the following batch.
 The first plan extended the preceding one, which needs no re-encoding; but a consumer's position would then pass the end of that batch's leader epoch,
 and it would report a truncation.
 
@@ -39,6 +39,23 @@ and it would report a truncation.
 Three defects were planted in `KeyWindow`: a record that supersedes itself, tombstones removed at once, and earlier segments left unmarked.
 The simulator reported them at seeds 12, 12 and 6.
 
+## Frequent leader changes
+
+In the history check, a pass over 64 small segments took about 20 s, and leaders changed more often, so nothing was removed for 400 s. A leader's first pass now takes 8 segments, each
+further one twice as many, and the parts of a backlog are 100 ms apart. In a simulation with a store latency of 30 ms and a leader change every 5 s, 30 epochs compacted 0 segments before
+and 240 after. The expectation of 400 was wrong: the first pass took 3.2 s, not 1 s, and the second 4.6 s. The two changes were not measured separately. The four sequential GETs for each segment remain.
+
 ## `compression.type`
 
 Batches are converted on the validation workers, never on an event loop. A 1 KB request can expand to 1 MB, so the copies have their own limit of 8 MiB for each loop.
+
+## Runs with 100 million keys
+
+[The manual](../docs/compaction.md#speed) has the method.
+
+| Run | Duration | Produce-to-consume p99 before | p99 during | Maximum during |
+|---|---|---|---|---|
+| 1 | 424 s | 11.1 ms | 11.4 ms | 43 ms |
+| 2 | 483 s | 11.0 ms | 12.9 ms | 50 ms |
+| 3 | 658 s | 14.0 ms | 15.3 ms | 71 ms |
+| 4 | 544 s | 14.2 ms | 19.5 ms | 120 ms |

@@ -11,7 +11,7 @@ from 95,000 to 115,000 records/s, in gateway and in fleet, once about 16 GB of s
 | Bulk at 3x Kafka (830 MB/s that day) | 462 MB/s: 1.7x Kafka, and 2.1x the rate before | **Missed**: CPU time |
 | Gateway at 4x Kafka (about 240,000 records/s) | 230,000 are carried, but not within 50 ms; 180,000 passed, with the prototype of WAL frames in place | **Missed** |
 
-These are single runs from before the tail upload existed. With it, [repeated runs](ingest-rates.md#final-measurement) were lower: bulk 389 MB/s, and gateway and fleet no higher than 0.1.0.
+These are single runs from before the tail upload existed. With it, [repeated runs](ingest-rates.md#before-the-thread-layout) were lower: bulk 389 MB/s, and gateway and fleet no higher than 0.1.0 until the [thread layout](thread-layout.md).
 
 ## The format
 

@@ -47,4 +47,18 @@ No follower was removed for lag in those 30 minutes. In the two shorter runs the
 not determined, and the change was not compared with the old limit.
 
 **Limit.** A machine whose host withholds 0.7 to 2.5 of 8 CPUs is rarely demoted. On one such machine the round trips were mostly 2 to 19 ms, while the
-partitions that it held had a p99 above 100 ms. One that lost 3.9 CPUs was demoted. Comparing the CPU time that the host withholds was not tried.
+partitions that it held had a p99 above 100 ms. One that lost 3.9 CPUs was demoted.
+
+**Version 0.2.0 on disturbed machines** (b2a9327a). Six brokers on 2 CPUs of separate machines had 40,000 records/s and three faults of each kind, in one verified run. The hosts withheld 0.7 to 1.2 of each machine's 4 CPUs, and
+about 80% of all seconds had a p99 above 50 ms. So **the target of 5 s was not shown for any kind**. Each slow broker was demoted once, and no other.
+
+| Fault | Demoted after, s | p99 back at its level before the fault after, s |
+|---|---|---|
+| 50 ms syncs | 3.3, 3.5, 3.1 | over 14, 8, over 14 |
+| A 150 ms pause in every second | 2.4, 3.1, 2.8 | 4, 5, 7 |
+| 30 ms of network delay | 8.1; 4.6 and 9.0, which had to wait for the end of the preceding demotion and came 0.5 s after it | 13, 10; the run ended during the third |
+
+The 8.1 s are probably the ratio of eight: healthy brokers reported round trips of up to 4 ms, against the slow one's 32. After a slow disk, one generator recovered within 5 to 6 s in two of three faults, while the other's backlog of 2 to 7 s
+drained slowly, as that of a hot partition with one request in flight does.
+
+Demotion by withheld CPU time was [rejected](full-scale.md#what-sets-p99-on-machines-with-8-cpus).

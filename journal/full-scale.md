@@ -17,7 +17,7 @@ left the profile. (The brokers ran without the optimizing compiler, which inflat
 
 ## Roofline
 
-The plan assumed 237 MB/s per machine, from a test of one pair. The first run, 3 brokers at 100 MB/s, had a p99 of 0.6 to 1 s with
+The estimate was 237 MB/s per machine, from a test of one pair. The first run, 3 brokers at 100 MB/s, had a p99 of 0.6 to 1 s with
 idle CPUs. A C program that sends open-loop messages and waits for 8-byte acknowledgements then measured the network alone:
 
 | Traffic of each of 15 machines, each way | Round trip p50 | p99: median machine (worst) |
@@ -121,3 +121,103 @@ against 6 to 8 ms elsewhere. Six of the twelve generators had a p99 of 26 to 53 
 A sync took 0.3 to 0.6 ms on undisturbed machines.
 
 The two designs tried are [demotion](demotion.md) and [replica groups](replica-placement.md#groups-of-three). Kafka was not run on these machines, and the 45 brokers were not repeated.
+
+## What sets p99 on machines with 8 CPUs
+
+Commit 5e2e89d8 with temporary switches, at 33 MB/s per broker in three racks. Every run that has a figure was verified.
+
+**The hosts withhold 0.1 to 3.8 of a machine's 8 CPUs, and the disturbance moves.** One broker's machine lost 2 to 3.8 CPUs for 18 s, and under 0.1 half a minute later; another then lost 3.
+With three brokers, the median p99 of a second was 25 ms while no machine lost more than one CPU, 38 ms at one to two, and 90 ms above two. With twelve brokers, some machine lost over two CPUs in every second.
+The relay had 24 ms in one quiet run of 10 s, and then 142, 67 and 111 ms on three, twelve and six machines. Tierlog had 196 ms on the twelve, over all variants of the table.
+
+A trace of the commits that took over 50 ms showed a local sync of at most 6 ms in those that were read. They waited for one follower, mostly in both directions of one pair of machines at once.
+Collections paused a broker for under 0.1% of the time.
+
+A broker's machine had 3.3 CPUs busy and 85,000 context switches a second. The process's samples: shards 60%, segment writes 14%, WAL 13%, connection loops 4%, tail uploads 4%.
+Within the shards: compressing frames 21%, epoll 17%, socket writes 10%, decompressing 9%, waking other threads 8%.
+
+Variants alternated every 3 s in one cluster, and the first second of each period was dropped. A cell has the busy CPUs of a broker's machine, then p50 / p90 / p99 in ms.
+
+| Variant | 3 brokers, 20 s each | 12 brokers, 16 s each |
+|---|---|---|
+| Defaults | 3.01; 26 / 71 / 158 | 3.30; 24 / 69 / 247 |
+| 2 ms between flushes and between syncs, and 4 between fetch responses | 2.71; 24 / 51 / 115 | 3.04; 24 / 56 / 202 |
+| No WAL bypass | 3.04; 26 / 55 / 120 | 3.29; 26 / 70 / 179 |
+| No frame compression | 2.85; 28 / 96 / 225 | |
+| All three | 2.56; 27 / 84 / 369 | |
+| 3 ms and 5 ms, and no bypass | | 2.92; 24 / 59 / 176 |
+
+The shard count needs a restart, so two clusters of six brokers shared the machines, and the load changed between them every 4 s. A cell has the busy CPUs, p50, and the p99 of each of six periods.
+
+| | 4 shards | 2 shards |
+|---|---|---|
+| Defaults | 3.36; 24; 45 to 463, median 80 | 2.84; 20; 46 to 118, median 78 |
+| The shards alone on four CPUs | 3.35; 25; 54 to 94, median 71 | 2.74; 25; 50 to 250, median 96 |
+| 2 ms intervals | 3.08; 25; 47 to 258, median 68 | 2.64; 21; 41 to 159, median 54 |
+| Both | 3.05; 24; 44 to 251, median 62 | 2.66; 22; 42 to 183, median 57 |
+
+With both clusters loaded at once, by mistake, four shards had the lower p50 in all four rows: 30 to 39 ms against 33 to 46. One shard had a p99 of 218 ms in a run of its own.
+
+**No default changed.** Longer intervals save about 8% of the CPU time and two shards 15%, and together they probably lower p99 a little. But that is within the spread of one variant, longer intervals
+lengthen the round trip that [busy producers need](latency-targets.md#burst), and two shards already run half of the time at this rate.
+
+Wrong guesses:
+
+- **Demote a machine whose host withholds CPU time.** Not built: a demotion lasts at least 30 s and covers one rack, and the disturbance moves sooner and hits several machines at once.
+- **BBR's probe of the round trip**, which shrinks a connection's window for 200 ms in every 10 s. A few stalls were 10.2 s apart, but their autocorrelation has no peak there, and 600 samples found no such window.
+- **The tail upload's burst in each second.** The autocorrelation has no peak at 1 s either.
+
+A rehearsal on the twelve machines ran 132 replay jobs at 290 MB/s and destroyed a broker. It was fenced after 1.0 s, and the gap of 3.2 s was the clients' request timeout of 3 s. p99 was then 80 to 180 ms per 10 s, no
+higher than without replay. Just before the fault another broker was demoted, with a round trip of 28 ms, and its partitions' latency reached 2.7 s.
+
+## Twelve and 45 brokers with 8 CPUs, at b2a9327a
+
+The traffic is that of [0.1.0](measurements-0.1.0.md#full-scale), with default broker settings and the machines' default TCP, BBR. The store adds 30 ms, throttles 1% of the requests, fails 0.5% and resets 0.5%.
+**The hosts were more disturbed than in any earlier run, so these latencies compare with neither 0.1.0's nor 50 ms.**
+
+### Twelve brokers
+
+No machine was replaced. Two brokers' machines lost 3.6 and 5.5 of their 8 CPUs; the second was demoted, and the first, in another rack, therefore could not be. Tierlog's runs are consecutive steps of 60 s in one cluster.
+
+| | p50 / p99, ms | |
+|---|---|---|
+| The relay, 20 s, while the brokers started | 51 / over 10,000 | A second run failed to start |
+| Tierlog | 40 / 26,477 | One generator was up to 60 s behind; ten of the others had 38 / 782 |
+| | 44 / 287 | Ten generators |
+| | 47 / 2,654 | Ten generators |
+| Kafka 4.4, 40 s | 7,897 / 41,419 | Ten generators; it delivered two thirds of their rate |
+
+Two generators' machines were destroyed by mistake before their later results had been copied, the one that was behind among them. So the last three rows are too favorable and only partly verified. Every result that was copied was verified.
+
+### 45 brokers
+
+Of 54 machines for brokers and 50 for generators, the nine and five that lost the most CPU time under the relay were left out; one of the nine later replaced the destroyed broker. A first start ran only ten generators for two minutes, through a
+fault in the measuring script; the run below used the same cluster and topic, with a retention of 90 s.
+
+| Ten minutes at 1.5 GB/s | |
+|---|---|
+| Verification | **Void.** 44 generators verified their 870 million records; one stopped after 414 s |
+| Live p50 and p99 | 40 and 1,614 ms. Without that generator 40 and 831 ms, and 214 to 2,818 ms per 10 s |
+| The relay for 20 s afterwards, which is the floor | 29 and 1,869 ms. It does not compress, and so sends more bytes |
+| CPUs that the hosts withheld from a broker | Median 1.6, from 0.2 to 3.4 |
+| A broker's CPUs | 2.2 for the process, 3.3 for the machine |
+| Control plane | The active controller used 0.44 CPUs, fenced no broker, and demoted six times; 132 resignations of a leader |
+
+Samples of three brokers: shards 52%, segment writes 17%, WAL 13%, connection loops 6%, the metadata client and its probes 3%, cold reads and downloads 2%, uploads of segments and tails 2%.
+Within the shards: compressing frames 24%, epoll 14%, decompressing 9%, sending frames 6%. Each frame is still compressed once for each follower.
+
+**The void generator** had the busiest partition, with 17 MB/s. From second 230, for about 50 s, its machine lost over 2 of 4 CPUs, and that of the partition's preferred leader 4.7 of 8. The producer fell 14 s behind and had recovered by second 316.
+**The consumer never recovered.** It read that partition at about half of its rate, also after the other partitions' median latency was back at 0.1 s. It got `OFFSET_OUT_OF_RANGE` at a record that had been scheduled about 95 s earlier,
+which fits a correct expiry; the log start offset was not recorded. The 1.6 million records that it did not read, in all its partitions, count as lost and were never verified.
+
+That is the second fault of [0.1.0's void run](#the-void-run) again, at 8 to 11 MB/s instead of 2 to 3. The cause was not established. The suspect is that a fetch takes at most one bounded read of a cold partition, and returns without waiting for it
+if other partitions have records, so that the rate falls with the round trip. Another generator with a busy partition was 15 to 23 s late for three minutes, and recovered.
+
+| 70 s at 1.5 GB/s with 500 replay jobs, one broker destroyed | |
+|---|---|
+| Verification | Passed: 105 million live records, none unsent |
+| Replay of 60 GB, 2.2 MB/s per job | 1,089 MB/s; the slowest job 1.9 MB/s |
+| Live p50 and p99 | 60 and 2,392 ms; per 10 s 5,865, 6,291, 1,237, 1,278, 1,655, 1,065 and 778, with the fault late in the second interval |
+| Failover | Fenced after 1.0 s; gaps of 3.1 to 3.4 s, with a request timeout of 3 s |
+| The longest gap of the run | 10.2 s, before the fault, in a group of which two machines lost over 4 CPUs each |
+| Rebuild of 432 replicas, from the start of the empty replacement | 49 s. The load ended 2 s earlier, when about 20 were outstanding |

@@ -58,6 +58,27 @@ that had just been replaced.
 - `COORDINATOR_LOAD_IN_PROGRESS` looked right for every request during a load. Clients do not expect it for Heartbeat and SyncGroup,
   which now get success and `REBALANCE_IN_PROGRESS`.
 
+## Dead members in a row
+
+The history check stalled a KIP-848 group for 93 and 128 s across three power losses. The first guess, that sessions restart with each coordinator, was wrong: they continue.
+The code showed two other causes. A member's expiry gave its partitions to other dead members, so they waited for a second session. And a rebalance waited
+45 s for a member that had declared a rebalance timeout of 20 s, because that timeout started only with a heartbeat.
+
+| Option | Result |
+|---|---|
+| Count the time without a coordinator | Only a wall clock spans a full stop, and live members would expire. Not built |
+| No new partitions for a member after 3 s without a heartbeat | The convergence test failed: its members send one about every 3 s, and each return starts another epoch |
+| **No free partition in the target of a member after 9 s** | In the new test, the first dead member's partitions are read again within 57 s of its failure; before, they waited for the second expiry, at 75 or 89 s |
+| The rebalance timeout as the session timeout | A frozen coordinator would fence a stable group. Not built |
+| **The rebalance timeout only while the group rebalances**, as in a classic group | With 20 s, a successor has the partitions within 24 s instead of 45 s |
+
+The second change does nothing for the default `max.poll.interval.ms` of 5 minutes. Such a group still waits one session plus the outages, which can exceed 90 s under that schedule.
+
+## The record of a checkpoint
+
+The request that supersedes the records before a checkpoint was sent once, since the next checkpoint would repeat it. Full disks prevent that checkpoint. A retry alone does not
+survive a change of leader, so the checkpoint's last entry now names its start, and a load sends the request again unless a gap lies above that start.
+
 ## Measurements
 
 The [published figures](../docs/consumer-groups.md#speed) come from idle CPUs. The first measurements were on an overloaded machine. There the

@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the scenario tests share their authors' assumptions, and the simulator replaces the sockets, the disks, Ratis and
-the clients. A wrong assumption about any of them passes both. This check was written from the requirements and the user documents,
+the clients. A wrong assumption about any of them passes both. This check was written from the product's goals and its manual,
 without reading the product's source. Its checker imports no class of the product, and its recorder only the client of the operator API.
 
 ## Workload
@@ -19,7 +19,7 @@ are evicted after 1 s, 4 MiB segments that stay local for 60 s, 20 s retention, 
 | 2 groups (classic and KIP-848), each with a member that keeps rejoining | Each commit carries a unique id as its metadata |
 | Admin clients | All six kinds of ListOffsets, DeleteRecords, committed offsets |
 | On a secured cluster, 3 clients of a user who has only Describe | They write, read and delete, also at brokers that have just restarted or lost their disk |
-| 1 writer and 3 scanners of a compacted topic; 2 transactional producers and 4 `read_committed` consumers | They have their own topics, and read from leaders, followers and readers |
+| 1 writer and 3 scanners of a compacted topic; 3 transactional producers and 4 `read_committed` consumers | They have their own topics, and read from leaders, followers and readers |
 | 1 operator client | Holds, purges, deletes and undeletes one new topic after another, and reads the audit log at the end |
 | 1 final consumer | Reads everything after the faults |
 
@@ -53,6 +53,8 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 | Compaction keeps each key's latest state | A complete scan has each acknowledged write that no other has followed, and no value without its tombstone | `LOST_RECORD`, `LOST_TOMBSTONE` |
 | Transactions are atomic | No record is read before its commit was requested. A transaction that is acknowledged, or seen anywhere, is whole for every consumer, with its group's offset | `NON_ATOMIC_TRANSACTION` |
 | Holds, purges and undeletes | No removal of held records is accepted. An undelete returns the records above the purge, and the audit log has each acknowledged hold and purge | `UNJUSTIFIED_DELETION`, `LOST_RECORD`, `LOST_AUDIT_EVENT` |
+| Acknowledged changes of users, ACLs, quotas and group offsets are kept | Each has a new name, and exists at the end exactly if it was not deleted | `LOST_ENTITY_CHANGE` |
+| `LogAppendTime` never decreases | A final read compares each time with its predecessor and with its acknowledgement | `WRONG_APPEND_TIME` |
 | Permissions hold during faults | No call without permission succeeds; no user with permission is refused | `UNAUTHORIZED_ACCESS`, `NON_RETRIABLE_ERROR` |
 | A fault costs only time | No producer, live consumer, group or kind of query is without success on a partition for 90 s; live consumers and groups reach the end | `NO_PROGRESS` |
 
@@ -62,9 +64,9 @@ Not visible in a history: bounded memory, latency, orphaned objects, retention b
 isolated replicas. Errors that a stock client retries by itself show only as a stall. Fetched commits are checked one way only
 after a timeout: such a request may be applied at any later time, so its reappearance is accepted.
 
-These have tests of their own, but no history combines them with faults: the transaction protocol before KIP-890, clients other than Java's, groups through
-readers, `LogAppendTime`, quotas, changes of users and ACLs, wrong clocks, full disks, `controller add` and `remove`, `broker unregister`, `partition export`
-and `group reset-offsets`. The loss of several disks is in the local histories only.
+These have tests of their own, but no history combines them with faults: clients other than Java's, the second client listener, the rotation of certificates and
+secrets, and `controller override-vote-gate`. The loss of several disks, changes of membership and `partition export` are in the local histories only; wrong clocks and
+full disks only in the runs on separate machines.
 
 ## Gaps and restores
 
@@ -234,8 +236,50 @@ Two false errors remain in the logs. The bucket check at a node's start reports 
 probably because newer ones had replaced it during a slow read; it then writes another.
 
 Sixteen local histories, each with two random disasters and two other faults, had no violation. Seed 61 exceeded the 4 minutes that it was given, and has no result:
-`RESTORE_AFTER_REASSIGNMENT` refuses every PUT and awaits a write, which takes 2 minutes once an earlier fault has set `remote.ack.enable`. That defect of the
-test remains, and also affects `history.faults=all`.
+`RESTORE_AFTER_REASSIGNMENT` refuses every PUT and awaits a write, which takes 2 minutes once an earlier fault has set `remote.ack.enable`. Admitting only tail objects did not
+help (a stall of 124 s), probably because a new stream is written only once a snapshot has it. The fault now turns the setting off, and on again with a flush.
+
+## Runs with administration, wrong clocks and full disks
+
+The workload gained a group through readers, a throttled consumer, the transaction protocol before KIP-890, `LogAppendTime`, and changes of users, ACLs, quotas
+and group offsets. The machines were those of `1e743ad0`. Two faults were new: a node's clock stepped by 2 to 9 minutes, and a broker's volume filled for 8 s.
+
+A first run, on the product code of `221aa364`, had nine power losses on all brokers in eight minutes. It had 36 violations, all `NO_PROGRESS`: the known stall of the KIP-848
+group (139 s), and scans of the compacted topic (99 s). Compaction removed nothing for 400 s, because a pass over 64 segments makes 256 sequential GETs and
+still outlasted every leader. A leader's first pass now takes 8 segments. The GETs are still sequential.
+
+| | `b2a9327a` |
+|---|---|
+| Load; faults | 2,204 s; about 1,990 s |
+| Power losses: all nine nodes, all brokers, one node | 9, 6, 18 |
+| Network partitions: two-way, one-way | 26, 13 |
+| Pauses; slow brokers; demotions | 13; 11; 11 |
+| Store outages; slow periods | 9; 5 |
+| Erased disks: brokers, controllers | 8, 1 |
+| Rolled-back disks: brokers, controllers | 2, 2 |
+| Disk faults that were skipped, because complete ISRs were not confirmed | 4 |
+| Clock steps; full volumes | 5; 7, of which one made a broker log that writes wait |
+| Attempts of `broker drain`, `partition rebalance` and `flush` | 8 |
+| Leader epoch changes in the logs | 994 |
+| Records acknowledged with `acks=all` | 5,869,015 |
+| Records read; from the store | 117.2 million; 54.2 million |
+| Acknowledged commits; checked changes of users, ACLs, quotas and group offsets | 380,569; 2,750 |
+| Transactions: committed, aborted | 3,168, 1,777 |
+| Complete scans of the compacted topic; undeletes | 2,853; 142 |
+| Longest stall: groups, scans, every other client | 63 s, 73 s, 66 s |
+| Segments that `verify` read; damaged ones; unknown objects | 13,374; 0; 0 |
+| Violations | 0 |
+
+A controller again reported one snapshot as missing (HTTP 404) and replaced it. The cause is still not confirmed.
+
+A local history showed that `controller add` refuses a controller that has just started and has not yet reached the leader, with advice that does not apply. The
+command could wait instead. The documented steps and the fault now wait for the controller's log line. With that, seed 7 ran all 31 kinds of local faults in 499 s without a violation.
+
+## The upgrade from 0.1.0
+
+The recorder of 0.1.0 ran for 85 s against three brokers and three controllers of 0.1.0 on one machine, with MinIO, TLS, SCRAM, ACLs, a quota, two groups and every
+documented node setting. After 40 s the cluster was [upgraded](../docs/upgrading.md) to `b2a9327a`. The history had no violation among 367,815 records with `acks=all`, the
+longest stall was 41 s on a saturated machine, and the documented client commands of 0.1.0 succeeded afterwards.
 
 ## Order of system calls
 

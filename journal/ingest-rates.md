@@ -1,9 +1,42 @@
 # Ingest rates after 0.1.0
 
-The targets were 8 times Kafka's rate on fleet, 4 times on gateway and 3 times on bulk, with no other load slower than on 0.1.0. **All four are missed.** All runs are
+The targets were 8 times Kafka's rate on fleet, 4 times on gateway and 3 times on bulk, with no other load slower than on 0.1.0. **Only gateway reaches its rate, and only in short steps so far.** All runs are
 verified and, unless a section names another, come from a 32-CPU virtual machine that ran nothing else. Cores are the sum over three brokers, of 6.
 
-## Final measurement
+## With the thread layout and copied tail blocks
+
+b2a9327a has the [thread layout](thread-layout.md) and [copied tail blocks](tail-objects.md#waiting-for-the-next-full-block-kept). The three systems alternated in rotating order. A cell has the middle p99 in ms of three 3 s windows, for each of three runs;
+a star marks a step in which the host withheld 2 CPUs or more.
+
+| Gateway, records/s | 90,000 | 115,000 | 145,000 | 180,000 | 205,000 | 230,000 | 260,000 |
+|---|---|---|---|---|---|---|---|
+| 0.1.0 | 14, 4,620\*, 6,128\* | 313, 36\*, 38\* | 1,573, 10,289\*, 10,420 | 5,538, 162, 97 | 8,290, 9,830, 10,093 | 117, 7,963, 7,209 | |
+| b2a9327a | 15, 15, 16 | 17, 17, 16 | 18, 18, 17 | 20, 3,539\*, 18 | 22, 7,242\*, 19 | 24, 7,406\*, 24 | 4,080, 7,176\*, 1,434 |
+
+| Fleet, records/s | 60,000 | 75,000 | 90,000 | 110,000 | 125,000 |
+|---|---|---|---|---|---|
+| 0.1.0 | 7,569, 12, 12 | 868, 13, 19 | 3,195, 22, 27 | 7,832\*, 326, 2,146 | 8,028\*, 7,897, 7,438 |
+| b2a9327a | 6,914\*, 18, 18 | 1,327\*, 19, 17 | 48, 18, 19 | 1,794, 23, 33 | 2,245, 68, 700 |
+
+| Kafka | | | | |
+|---|---|---|---|---|
+| Gateway at 30,000; 45,000; 60,000; 75,000 | 40, 45, 35 | 74, 66, 72 | 225, 57, 40 | 2,408, 206, 136 |
+| Fleet at 11,000; 14,000; 18,000; 23,000 | 14, 17 | 16, 13 | 21, 26 | 2,769, 1,294 |
+
+Bulk gave 280 and 167 MB/s for Kafka, 178, 253 and 262 for 0.1.0, and 406, 421 and 377 for b2a9327a. Kafka's second fleet and bulk runs did not start, because a thread of the generator ended while `taskset -a` moved it.
+The host disturbed 0.1.0's gateway runs more; its best on this type of machine is 145,000, [below](#before-the-thread-layout).
+
+| Thread cores, third run | Shards | Connection loops | Segment writes | WAL | All |
+|---|---|---|---|---|---|
+| Gateway, 230,000 | 2.49 | | 1.14 | 0.41 | 4.54 |
+| Fleet, 110,000 | 1.87 | 2.09 | 0.58 | 0.31 | 5.29 |
+| Bulk, 377 MB/s | 1.49 | 0.21 | 1.47 | | 4.29 |
+
+The tail encoder is under 3% in all three. At 230,000 a Produce request takes 2.4 to 2.6 ms in the broker instead of 5.6 to 6.8, and the shards are 83 to 87% busy. Fleet and bulk keep [their bounds](#profile-and-roofline).
+
+Three alternating gateway ladders with 2 and 4 CPUs per broker, on a shared Xeon machine, are void: the host withheld up to 13 CPUs. Their best steps were 145,000 with 2 CPUs, undisturbed, and 115,000 with 4, while it withheld 2.9.
+
+## Before the thread layout
 
 A step has three windows of 4 s, and a cell has the middle p99 in ms of each of three runs. Tierlog's metrics were scraped every 5 s. Kafka, 0.1.0 and 6d5ee56c alternated, after 45 s of warm-up at their first rate.
 The host withheld 2 to 4 CPUs during the second gateway run of both Tierlog versions, and 2.5 during the first bulk run of Kafka and 6d5ee56c.
@@ -53,7 +86,7 @@ and where it is not, the tail upload probably takes the CPU time that the other 
 | Rate at six cores | 240,000 | 120,000 | 500 MB/s |
 
 - **Gateway** delivers 230,000 records/s on 4.7 cores, but a Produce request then takes 5.6 to 6.8 ms in the broker, and the busiest key needs 5.6 ms at the client. A sync takes 0.6 ms.
-  Designs: [blocks that are compressed once, and compressed WAL frames](compressed-segments.md#designs); [tail objects from those blocks](tail-objects.md#copying-the-blocks-of-small-writes-rejected).
+  Designs: [blocks that are compressed once, and compressed WAL frames](compressed-segments.md#designs); [tail objects from those blocks](tail-objects.md#flushes-before-each-collection-rejected).
 - **Fleet** is bounded by CPU time below its target of 125,000. Designs: [interval polling, separate CPUs and io_uring](interval-polling.md); the same tail objects.
 - **Bulk** needs 8.4 ns per byte for 3 times Kafka's rate, and takes 11.9. Designs: [compression on every replica, and only on the leader](compressed-segments.md#designs).
 
@@ -72,33 +105,7 @@ Virtual machines with 4 CPUs: three brokers in three racks, three generators wit
 Only the third pair was disturbed alike. The relay is the floor, and missed 50 ms itself. At 40 MB/s one broker's shards took 0.77 cores, segment writes 0.39, the tail encoder 0.10 and the machine's network tunnel 0.36.
 [Full scale](full-scale.md#three-and-twelve-brokers-with-demotion-and-replica-groups) has the two designs.
 
-### Other inputs
-
-6d5ee56c and 0.1.0 alternated on virtual machines with 8 CPUs, one for each load. Brokers had 2 CPUs each, the store and the controllers the other two, and the generator all eight, with 4 producers and 2 consumers.
-Each run measured 20 s after 40 s. The hosts withheld 0 to 3.4 CPUs, which explains most of the worst runs. The 500 topics had one partition each, and their own small client with one producer, which checked every record's topic and offset.
-
-| Load, records/s | p99 of 0.1.0, ms | p99 | Median cores of 0.1.0 | Median cores |
-|---|---|---|---|---|
-| 100 random bytes, 40,000 | 28 | 31 | 1.70 | 2.17 |
-| 800 KB, 20 | 23, 16 | 27, 59, 31 | 0.29 | 0.67 |
-| Fleet on a 100 ms tick, 6,000 | 18, 28, 24 | 29, 49, 51 | 0.49 | 0.98 |
-| gzip, 4,000 | 13, 18, 12 | 30, 17, 23 | 1.32 | 1.72 |
-| snappy, 10,000 | 29, 60, 16 | 444, 31, 23 | 1.44 | 1.88 |
-| One partition, 20,000 | 4,063, 6, 15 | 108, 7, 2,638 | 0.86 | 1.10 |
-| 500 topics, 3,000 | 12, 17, 12 | 18, 19, 32 | 0.80 | 1.10 |
-| Ten consumer sets, 3,000 | 25, 15, 19 | 51, 24, 27 | 1.72 | 1.98 |
-| TLS, 10,000 | 13, 27, 23 | 23, 78, 14 | 1.44 | 1.86 |
-
-| | 0.1.0 | 6d5ee56c |
-|---|---|---|
-| A consumer 30 s behind 10,000 records/s, MB/s | 417, 383, 376 | 153, 169, 143 |
-| 8 replay jobs beside 2,000 records/s, MB/s | 1,102, 1,110, 1,019 | 869, 956, 837 |
-| Restart at 5,000 records/s, seconds until it serves | 5.4, 5.3, 6.3 | 5.9, 6.8, 6.2 |
-
-- **Each load of the first table takes 0.24 to 0.5 more cores**, of which up to 0.1 is the compiler and 0.06 the S3 client. The shards take about the same time, except in the two lightest loads. lz4 and zstd were not compared.
-- **The versions do different work in this window.** A segment now closes at the latest after half to all of `retention.ms`, which the benchmark sets to 60 s; 0.1.0 waited for 0 to 300 s. So every partition uploads between 30 and 60 s.
-- **The lagging consumer** therefore reads more from the store: one broker delivered 10.7 MB from there instead of 2.8, in one run on a busy machine. That is the probable cause; a run with a long retention would confirm it.
-- **Replay is 21% slower** at the same CPU use, and its cause was not found. **Restart is 16% slower**, as [before](#other-loads-against-010).
+[Other inputs](other-inputs.md) has the loads beside the main workloads.
 
 ## What stops 0.1.0: disk bytes
 

@@ -12,7 +12,7 @@ The generator's `schedule-p99` was at most 3 ms. The figures of 0.1.0 are from e
 | small-fleet at 35,000 records/s | 537, 47; p50 6 ms | 0.6 to 4.5 s | **Missed** |
 | compressed | 101, 136 | 650 to 750 | **Missed** |
 
-Not measured: many-clients beside 500 jobs, 12 brokers again ([117 to 120 ms before](full-scale.md#three-and-twelve-brokers-with-demotion-and-replica-groups)), 45 brokers, and the failover gaps at the new highest rates.
+Not measured then: [many-clients beside 500 jobs](#many-clients-beside-500-jobs), 12 brokers again ([117 to 120 ms before](full-scale.md#three-and-twelve-brokers-with-demotion-and-replica-groups)), [45 brokers](full-scale.md#45-brokers), and the failover gaps at the new highest rates.
 On six separate machines, many-clients had 39 to 60 ms outside the failover's interval, and gaps of 792 ms before the warm-up existed and 849 ms with it.
 
 ## The void run
@@ -158,3 +158,24 @@ An object of at most 256 KiB is now read with one GET, instead of one for its fo
 | 3, with `linger.ms=200` | 6,592; 2,899 | 7.8; 5.3 | unknown; 69 |
 
 The run without a rate was stopped before it had saved its result, so it is unverified. A second, warm catch-up without the change reached 62 MB/s, so a gain in the rate is not established.
+
+## many-clients beside 500 jobs
+
+Commit b2a9327a. Six brokers each had 2 CPUs of their own virtual machine. Four generators had 25 producers, 125 jobs and a quarter of the partitions each, and the store was MinIO on four machines behind 30 ms.
+The runs followed one another in one cluster: 70 s after 60 s of warm-up, with a broker killed, erased and started in the second interval. All were verified, and **all missed the targets** of 50 ms and, without readers, 1 s.
+
+| The jobs read from | p99 per 10 s, ms | p99 in the second of the kill | Longest gap | Replay, of 500 MB/s |
+|---|---|---|---|---|
+| The brokers | 97, 206, 87, 190, 1,090, 110, 116 | 385 to 569 ms | 1.2 s | 397 |
+| The brokers | 3,342, 459, 167, 211, 137, 86, 112 | 415 to 522 ms | 3.1 s | 402 |
+| The brokers | 222, 1,057, 1,122, 406, 852, 522, 754 | 456 to 528 ms; 1,990 on one generator | 1.5 s | 431 |
+| Three [readers](readers.md) | 251, 332, 243, 128, 108, 154, 150 | 522 to 651 ms | 0.65 s | 356 |
+
+**The floor** is the relay's p99 of 108 ms at the live rate alone, right after the last run. The hosts withheld 0.2 to 1.2 of a broker's 4 CPUs, and 0.8 to 4.2 of a generator's 8.
+Every p99 above a second belongs to a single generator, although all four use every broker; in the second and third runs it was the one that lost the most CPU time. The failover itself took about 0.5 s.
+
+**The profile** of a survivor in the 30 s after the kill: shard 31%, optimizing compiler 18%, connection loop 10%, downloads 8%, segment writes 6%, tail uploads 5%, WAL 5%, cold reads 3%.
+A surviving broker used 0.7 to 1.2 of its 2 CPUs. Its shard ran for a third of the time, and waited for a CPU for 20 to 38%.
+
+Readers take the replay off the brokers, which then used 0.7 CPUs, with a mean Produce time of 14 to 16 ms against 14 to 32. The p99 stayed at the floor, so these machines cannot show a gain. Designs inside the broker were not run on this workload; those for
+the same replay are under [replay-rebuild](#replay-rebuild).

@@ -88,6 +88,24 @@ above its offset; without it, a rebuilt replica could not tell a continued seque
 The simulator found a case that the design had missed: a partition that resumes from expired objects has no snapshot at all, so every
 id counts as possibly expired there.
 
+## Duplicates after an eviction
+
+With an expiration of 7 days, restarting devices keep the budget full. Shrinking only the largest table then dropped state that was seconds old, while other tables kept
+state of the last week. State older than 15 minutes, three times the longest default delivery timeout, now goes first. For the case that recent state alone exceeds the budget:
+
+| Option | Result |
+|---|---|
+| Refuse new producers | Followers hold two thirds of the state and cannot refuse, and one client that draws ids would stop all others. Not built |
+| Refuse a batch that may be a retry | The Java client sends it again in a new epoch, and one timestamp from the future would lock out every evicted producer. Not built |
+| A filter of evicted batches | It moves the limit, and needs a stored form. Not built |
+| **Accept and report it** | The table stores the highest dropped timestamp. A retry has its original's timestamps, so a later one proves a new batch without trusting a clock |
+
+## Lost batches that counted as duplicates
+
+`DUPLICATE_SEQUENCE_NUMBER` is an acknowledgement, and relies on the count of preceding sequences. Two paths counted lost batches. The state of an object above a gap includes the
+gap's batches; the offset of an overtaken one is unknown, so a partition with several gaps now refuses all such retries. The second path was not known: a placeholder stands for
+batches after its snapshot, and when those were lost, the next accepted sequence counted them all as written. A log that resumes above a gap now drops the placeholders.
+
 ## Limits
 
 Expiry is not logged in the WAL: a restart may bring a producer back, and replayed batches count as appended at the first known

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At the user's scale most batches hold one record, and a broker has 200 to 400 replicas. Kafka spends 18 to 43% of its CPU
+At the target scale most batches hold one record, and a broker has 200 to 400 replicas. Kafka spends 18 to 43% of its CPU
 scanning the partitions of fetch sessions and 5 to 13% building and parsing follower fetches, and its follower has one fetch
 in flight, so a sync on the follower sits inside the round trip.
 

@@ -80,6 +80,23 @@ after three restarts: 7.5 and 6.3 s before, 6.2 s after.
 What remains is the length of the WAL. Checkpoints after 128 MiB should keep it within the tail cache, but double the syncs of up to 2,000
 files under load. That trade-off was not measured.
 
+## The start with tail objects
+
+With 200 replicas, the start [took 16% longer than on 0.1.0](other-inputs.md). Recovery is equal, at 0.9 to 1.1 s. But from recovery to serving took 1.6 to 1.7 instead of 0.7 s.
+A start saturates both CPUs, so all work counts: of 10.4 CPU-s in its first 6 s, the compilers had 43%, the main thread 14%, the AWS SDK 12%, the codec thread 11% and WAL replay 6%. Class loading and lambda linkage are two fifths of what is not compilation.
+
+One broker of a loaded cluster on a virtual machine was restarted with each variant in turn. Means of `cluster start --node`, whose runs vary by 0.6 s each way with the length of the WAL:
+
+| Design | Its own gain | Kept |
+|---|---|---|
+| The first store call waits until the broker serves, so the tail uploader loads the SDK later | None: 0.93 against 0.94 s from recovery to serving (6 runs). This was the expected cause | 95aa682d, removed in 13bfa8d4 |
+| No bytecode verification | 4.97 against 5.58 s (3 runs), and 4.83 against 5.18 s (6 runs, whose recoveries differed by 0.29 s) | d809718f, removed in 6a0600bc: not a safe default |
+| No optimizing compiler, as a bound on what deferring it could gain | 4.82 against 5.58 s (3 runs) | No |
+| Compiler threads at nice 10 | 5.00 against 5.58 s (3 runs) | No: its effect under load was not measured |
+| The launcher loads its client by a request to another broker | 0.88 instead of 1.0 s from serving to the command's end, in different series. Nothing for the broker itself | 5d230632 |
+
+So the regression remains, and no single cause was found. The design with the most room is still an archive that is trained on a real broker.
+
 ## Tests
 
 The first test of the parallel writes passed when most of them were skipped: it read every log before the restart, and a read flushes the log.

@@ -193,3 +193,26 @@ showed the processes being killed at 32 GB, which at first looked like a pass. E
 
 On f985faa4, with a new process for every 3,125 seeds, 93,750 of the first 100,000 finished, and one failed. In seed 93612 a recovery ran 120 ms after the partition had lost its leader, before a removed replica
 with the longest log had reported it. A recovery now waits 700 ms if any broker is not a replica. That changes the traces, so the 100,000 have not yet passed on one commit.
+
+## The runs for 0.2.0
+
+Each virtual machine had 8 cores and ran one process. In processes of 10,000 seeds the resident size stayed below 10 GB with a heap of 6 GB, so the leak of zstd contexts is gone.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 5e2e89d8 | 100,000 to 149,999 | 142189 |
+| b2241924 | 0 to 26,999 | None |
+| b2a9327a | 0 to 99,999 | 69377, 96905 |
+
+In 142189 the active controller halted for good, claiming that it had lost metadata. Its replaced predecessor had forwarded one of its entries to a broker before it had applied that entry itself.
+It now compares the broker's position again after it has confirmed its leadership. The scenario failed in 10 of 20 seeds before.
+
+69377 and 96905 stored a retry twice, for the reason of 5260: every disk was lost, and every object with the producer's state had been deleted, with the original. The checker accepts that only if the chain is empty
+when the gap is recorded; here it was empty when the tail was replayed, and the replay then added an object. The first guess was the new removal of placeholders, which is not involved. Preventing the
+duplicate needs producer state that outlives the last object of a partition, which is not built. A wider exemption in the checker was refused in review, because it accepts histories that fail now. So **both seeds still fail**; the broker only reports the duplicate.
+
+| Design, on paper | Judgment |
+|---|---|
+| Refuse the retry | The Java client raises its epoch and sends the batch again |
+| The controller copies the state out of the last object before it deletes that | A new kind of key to verify and delete, and skipped uploads have no object |
+| The chain keeps its last entry until the leader has sent the state at its end to the metadata; `SkipUploads` carries that state too | Atomic, and a restore has it. A purge must then wait for that entry, and the state needs a size limit |

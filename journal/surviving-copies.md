@@ -30,6 +30,18 @@ the log at its stored high watermark, which an idle shard writes to its WAL afte
 So the log is cut unasked only if another disk shows a later epoch. Otherwise the command names the offsets in doubt, and the operator, who knows the order of the failures,
 decides with `--proven-only`. The simulated operator adds it exactly when a disk holds a replaced record; in every other seed no record with a copy may be skipped.
 
+## The tail as a second witness
+
+The committed offset stands still without a quorum, and is as old as the snapshot after a restore. Rolled-back disks then lost any amount unnoticed, although tail objects held the records.
+
+| Option | Result |
+|---|---|
+| Every election from reports waits for the seals, as with `remote.ack.enable` | A power loss during a store outage would leave every partition without a leader, and each restart of a single replica would replace the streams of all brokers. Used only after a restore, which needs the store anyway |
+| Wait only if the quorum was absent | After a power loss the controller cannot tell whether the brokers outlived it. Not built |
+| **Wait up to 3 s for the streams of ended brokers, and compare a later seal with the epochs** | The scenario lost acknowledged records in 10 of 10 seeds before, and in none after. A full restart takes the store calls of one seal longer, which is not timed separately |
+
+The wait of 700 ms for removed replicas stays a delay, not a proof. A proof needs those brokers in the partition's state; a late log is retained, so the cost is an export and no loss.
+
 ## Directories that return
 
 A broker that registers with another directory is no longer eligible, but the state remembers the old directory until the ISR has its minimum size again.

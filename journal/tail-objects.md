@@ -51,7 +51,9 @@ was 0.9 s at 3.4 s after the store's return, and stayed below 1.3 s. Two minutes
 `fleet` and 0.33 at 110,000 of `gateway`, where the brokers used 2.75 cores instead of 2.42 (+14%), with the same range of p99. The disk stalled both versions, so no highest
 rate could be compared, and the target of at most 10% is not shown. Since d24b4a4b large writes reuse their segment blocks; that was not measured by itself.
 
-## Copying the blocks of small writes (rejected)
+## Copying the blocks of small writes
+
+### Flushes before each collection (rejected)
 
 The leader compresses small writes twice, for the segment and for the tail object. The second pass takes 0.6 of 4.5 cores at 180,000 `gateway` records/s. In 29693c08, removed by c0de832f,
 three of four collections took only flushed batches. The fourth flushed each partition with 128 KiB of new batches, three at a time and for at most 200 ms, and copied the blocks.
@@ -70,4 +72,27 @@ Both variants alternated in one cluster on the quiet machine, in steps of three 
 
 The first step of each workload that compressed again came 50 s into the run, when the first segments upload. Copying saves about 5% of gateway's CPU time and helps fleet, but it lost all three pairs at 180,000. The sampled recovery point
 rose from a typical 1.0 to 1.4 s to 1.4 to 1.9 s, and the design takes about 200 lines. The guess was that the flushes would fit into 200 ms; the share that was still compressed twice suggests that they do not. They also send a
-second's blocks to the followers at once, in front of live batches, which probably explains the p99. Flushes that are spread over the second were not tried.
+second's blocks to the followers at once, in front of live batches, which probably explains the p99.
+
+### Waiting for the next full block (kept)
+
+A leader now flushes a log whenever its batches nearly fill whole blocks, which spreads the flushes evenly. If the last two were less than 750 ms apart, a collection stops at the end of the last block, for at most 750 ms.
+That would add up to 750 ms to the recovery point, so the broker then writes every 500 ms. Both apply only above 16 MiB/s: a second PUT costs $13 a month, and below that rate it would save under 0.06 cores.
+
+Variants alternated as in [thread layout](thread-layout.md#method). Medians of three brokers' cores; the recovery point is the largest of the three, sampled after each step.
+
+| | Tail encoder | Segment writes | Recovery point, s |
+|---|---|---|---|
+| Gateway, 100,000 records/s: compress again; copy | 0.40; 0.05 | 0.60; 0.66 | 1.0; 1.5 |
+| Gateway, 140,000 | 0.56; 0.13 | 0.94; 0.88 | 1.0; 1.3 |
+| Fleet, 70,000 | 0.26; 0.16 | 0.40; 0.48 | 1.1; 1.4 |
+
+So gateway saves 7 to 11% of its CPU time, and **the recovery point of a busy broker is 0.3 to 0.5 s longer**, within the promised 2 s. Fleet gains little at that rate, at which half of its partitions take longer than 750 ms to fill a block.
+
+## Incompressible records
+
+The tail encoder tried zstd on every block. It now stores a block uncompressed if the log's last segment block was. With `gateway --incompressible` at 45,000 records/s on a shared machine, it took 0.20 and 0.21 cores before, and under 3% of 3.3 to 3.5 cores in three runs after.
+The only undisturbed pair had 3.55 against 3.47 cores in all, and a p99 of 16 against 15 ms. The other two runs with the change lost 10 CPUs to the host, and had a p99 of 0.8 and 4.3 s.
+
+0.1.0 took 2.4 and 2.7 cores, so [the gap](other-inputs.md) remains. The S3 client has 0.22 to 0.37 cores, on threads with the priority of a shard, and segment writes 0.23 instead of 0.11.
+Not tried: a lower priority for PUTs, and a tail object that is sent from its blocks instead of one large buffer.

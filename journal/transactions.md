@@ -42,6 +42,7 @@ commit can be reported, but an aborted record that a reader has seen cannot be t
   that object was written after the lost marker. Aborting whatever is open before a gap would be wrong, since a leader may commit it afterwards, and the
   footer could not tell a commit in its segment from a marker before it. Footers now list the commits of earlier transactions, so a transaction
   that the object after a gap does not know is aborted. Staged offsets had the same hole: a later epoch's commit could include them.
+  That abort was silent at first. Only the footers show it, and the controller's decisions read no object, so the read that applies it reports it.
 - `TransactionalClientsTest` failed in half of its runs, because librdkafka 2.14.1 neither ended a transaction nor failed after a broker was killed.
   Its debug log shows a successful AddOffsetsToTxn and then no request: it waits for the cached group coordinator, whose thread it ended when that
   broker left the metadata. That is [librdkafka's issue 5511](https://github.com/confluentinc/librdkafka/issues/5511). Listing dead brokers for longer

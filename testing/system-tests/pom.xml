@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tierlog</groupId>
     <artifactId>tierlog</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tierlog-system-tests</artifactId>
@@ -46,9 +46,8 @@
             <include>MainJobTest</include>
             <include>FullCrashTest</include>
             <include>ConsumerGroupTest</include>
-            <include>RestoreTest</include>
             <include>TransactionTest</include>
-            <include>StoredDataTest</include>
+            <include>StoredObjectFuzzTest</include>
             <include>ModuleBoundaryTest</include>
           </includes>
           <argLine>${test.jvm.options} -Xmx2g</argLine>

@@ -101,6 +101,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged local segments"
           description: "They are repaired or evicted by themselves. Check the disk."
+      - alert: TierlogCommittedRecordsReplaced
+        expr: increase(tierlog_controller_replaced_tails_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Brokers with rolled-back disks have lost committed records"
+          description: "The log of {{ $labels.instance }} names the partitions and offsets. Produce those records again."
+      - alert: TierlogTransactionOutcomesLost
+        expr: increase(tierlog_transaction_outcomes_lost_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} aborted transactions whose outcome was in a lost tail"
+          description: "Other partitions may have committed them. The brokers' logs name the producers and partitions."
+      - alert: TierlogPossibleDuplicates
+        expr: increase(tierlog_producer_possible_duplicates_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} accepted batches that it could not check for duplicates"
+          description: "Its log names the producers. If tierlog_producer_state_evictions_total grows, give the brokers more memory."
       - alert: TierlogCertificateExpiresSoon
         expr: tierlog_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

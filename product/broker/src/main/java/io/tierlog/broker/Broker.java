@@ -146,7 +146,7 @@ public final class Broker {
                 logServices.stream().map(LogService::getEventLoop).toList(),
                 () -> shards.stream()
                         .anyMatch(shard -> shard.getReplication().getPacing().hasRecentAppends()),
-                this::markCutOffReplicas);
+                this::markIsolatedReplicas);
     }
 
     /** Recovers the data directory, which blocks, and then registers with the controller in the background. */
@@ -260,12 +260,12 @@ public final class Broker {
                 shard -> shard.getLoop().execute(() -> shard.getReplication().onAssignmentsStored(storedReplicas)));
     }
 
-    private CompletableFuture<Boolean> markCutOffReplicas(boolean controllerLost) {
+    private CompletableFuture<Boolean> markIsolatedReplicas(boolean controllerLost) {
         return shards.stream()
                 .map(shard -> shard.callOnShard(() -> {
                     boolean found = false;
                     for (Replica replica : shard.getReplicas()) {
-                        found |= replica.updateCutOff(controllerLost);
+                        found |= replica.updateIsolation(controllerLost);
                     }
                     return CompletableFuture.completedFuture(found);
                 }))

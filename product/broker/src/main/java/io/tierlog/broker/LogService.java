@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * Futures complete on any thread, and fail with {@link RequestException}. A leader epoch of -1 is not checked.
  */
 public interface LogService extends ReadService {
-    int getShardIndex();
 
     EventLoop getEventLoop();
 

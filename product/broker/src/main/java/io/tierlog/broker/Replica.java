@@ -87,7 +87,7 @@ final class Replica implements PartitionReplication.Listener {
     PartitionWriter requireWriter(int leaderEpoch) {
         served.checkLeaderEpoch(leaderEpoch);
         served.requireLeadership();
-        served.checkNotCutOff();
+        served.checkNotIsolated();
         return Objects.requireNonNull(writer);
     }
 
@@ -110,17 +110,17 @@ final class Replica implements PartitionReplication.Listener {
     }
 
     /** Sets and returns whether this replica has lost both the controller and a part of its ISR. */
-    boolean updateCutOff(boolean controllerLost) {
-        boolean cutOff = controllerLost && !replication.reachesIsr();
-        if (cutOff != served.isCutOff()) {
-            served.setCutOff(cutOff);
-            if (writer != null && cutOff) {
+    boolean updateIsolation(boolean controllerLost) {
+        boolean isolated = controllerLost && !replication.reachesIsr();
+        if (isolated != served.isIsolated()) {
+            served.setIsolated(isolated);
+            if (writer != null && isolated) {
                 writer.failWaitingAppends();
             }
             served.notifyMetadataListeners();
             served.notifyWatchers();
         }
-        return cutOff;
+        return isolated;
     }
 
     /** Ends all use of the replica; {@link #discardLog} follows. */
@@ -211,7 +211,7 @@ final class Replica implements PartitionReplication.Listener {
     }
 
     @Override
-    public void onOpenSegmentDamaged() {
+    public void onSegmentCloseRequired() {
         tiering.closeSegmentBelow(log.getEndOffset());
     }
 

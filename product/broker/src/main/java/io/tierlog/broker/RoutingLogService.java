@@ -92,11 +92,6 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
-    public int getShardIndex() {
-        return shard.getIndex();
-    }
-
-    @Override
     public EventLoop getEventLoop() {
         return loop;
     }

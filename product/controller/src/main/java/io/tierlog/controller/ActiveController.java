@@ -191,15 +191,7 @@ final class ActiveController implements BucketJobs.Host {
             session.close(false);
         } else if (applied != null && lacksEntry(applied)) {
             // A replaced leader lacks its successor's entries too, but it cannot commit.
-            confirmLeadership(() -> haltController(
-                    "broker %d has applied generation=%d, term=%d, index=%d, which the metadata log (generation=%d, index=%d) lacks. The controllers have lost committed metadata: start them from their current disks, or run 'tierlog restore'"
-                            .formatted(
-                                    hello.brokerId(),
-                                    applied.generation(),
-                                    applied.position().term(),
-                                    applied.position().index(),
-                                    getImage().generation(),
-                                    getImage().position().index())));
+            confirmLeadership(() -> haltUnlessEntryArrived(session, applied));
         } else {
 
             synchronizer.synchronizeSession(session, owner.getState());
@@ -283,6 +275,23 @@ final class ActiveController implements BucketJobs.Host {
     private List<BrokerSession> listSessions() {
         return Stream.concat(detector.getSessions().stream(), readers.getSessions().stream())
                 .toList();
+    }
+
+    /** A replaced leader can pass an entry of this one to a broker before this one has applied it. That broker connects again. */
+    private void haltUnlessEntryArrived(BrokerSession session, AppliedPosition applied) {
+        if (!lacksEntry(applied)) {
+            session.close(false);
+            return;
+        }
+        haltController(
+                "broker %d has applied generation=%d, term=%d, index=%d, which the metadata log (generation=%d, index=%d) lacks. The controllers have lost committed metadata: start them from their current disks, or run 'tierlog restore'"
+                        .formatted(
+                                session.getHello().brokerId(),
+                                applied.generation(),
+                                applied.position().term(),
+                                applied.position().index(),
+                                getImage().generation(),
+                                getImage().position().index()));
     }
 
     private boolean lacksEntry(AppliedPosition applied) {

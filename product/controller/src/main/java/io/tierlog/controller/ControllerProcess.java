@@ -1,6 +1,5 @@
 package io.tierlog.controller;
 
-import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.NodeEnvironment;
@@ -99,10 +98,6 @@ public final class ControllerProcess implements AutoCloseable {
         try (DirectoryLock _ = DirectoryLock.acquire(config.dataDirectory())) {
             RatisConsensusLog.requireUnusedDirectory(new FileSystemDisk(), raftConfig);
         }
-    }
-
-    public Metrics getMetrics() {
-        return system.getEnvironment().metrics();
     }
 
     /** Hands over the leadership, if this controller has it, and stops. */

@@ -62,6 +62,7 @@ final class LoadedPartition {
     private final Deadline maintenance;
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
     private long nextRequestId;
+    private long loadedCheckpointOffset;
 
     /** Null until the load has completed. */
     private @Nullable GroupCheckpointer checkpointer;
@@ -137,6 +138,7 @@ final class LoadedPartition {
         LogLoader loader = new LogLoader(channel, this::replayRecord, loadedBytes -> {
             checkpointer = new GroupCheckpointer(
                     channel, writer, clock, config.checkpoints(), this::listStateWriters, loadedBytes);
+            checkpointer.resumeCheckpoint(loadedCheckpointOffset);
             table.resumeGroups();
             groups.transactions().resumeTransactions();
             groups.participant().resumeTransactions();
@@ -213,6 +215,7 @@ final class LoadedPartition {
             case GroupRecord.TransactionRecord change ->
                 groups.transactionalIds().replayRecord(change);
             case GroupRecord.StagingRecord change -> stagedOffsets.applyRecord(change);
+            case GroupRecord.CheckpointCompleted(long startOffset) -> loadedCheckpointOffset = startOffset;
         }
     }
 

@@ -20,6 +20,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommittedOffsetTest {
     private final FakeBroker broker = new FakeBroker();
@@ -109,6 +111,27 @@ class CommittedOffsetTest {
         broker.await(broker.commitOffset("dispatch", 101));
         broker.failOver();
         assertThat(broker.await(broker.fetchOffset("dispatch"))).isEqualTo(101);
+    }
+
+    /** Full disks refuse further commits, so no later checkpoint replaces the lost request. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void supersedesRecordsAfterControllerOutageWithoutFurtherWrites(boolean failsOver) {
+        broker.hasController = false;
+        broker.await(broker.commitOffset("monthly", 17));
+        LongStream.range(0, 100).forEach(offset -> broker.await(broker.commitOffset("dispatch", offset)));
+        broker.runFor(100);
+        if (failsOver) {
+            broker.failOver();
+        }
+
+        broker.hasController = true;
+        broker.runFor(2000);
+
+        assertThat(broker.supersededOffset).isGreaterThan(10);
+        broker.failOver();
+        assertThat(broker.await(broker.fetchOffset("monthly"))).isEqualTo(17);
+        assertThat(broker.await(broker.fetchOffset("dispatch"))).isEqualTo(99);
     }
 
     @Test

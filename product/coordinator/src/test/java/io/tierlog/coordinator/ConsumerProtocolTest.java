@@ -30,6 +30,7 @@ class ConsumerProtocolTest {
 
     private FakeBroker broker = new FakeBroker();
     private int memberCount;
+    private int rebalanceTimeoutMs = REBALANCE_TIMEOUT_MS;
 
     @Test
     void movesPartitionOnlyAfterItsRevocation() {
@@ -271,6 +272,38 @@ class ConsumerProtocolTest {
         assertThat(live.owned).hasSize(6);
     }
 
+    /** The second member fails long before the first one expires, or so late that it has missed no heartbeat then. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 44})
+    void passesNoPartitionFromOneDeadMemberToAnother(int secondFailureSeconds) {
+        rebalanceTimeoutMs = 300_000;
+        Member first = new Member(null);
+        Member second = new Member(null);
+        Member live = new Member(null);
+        reconcileMembers(List.of(live, second, first));
+
+        exchangeHeartbeats(secondFailureSeconds, List.of(live, second));
+        exchangeHeartbeats(57 - secondFailureSeconds, List.of(live));
+
+        assertThat(live.owned).containsAll(first.owned).doesNotContainAnyElementsOf(second.owned);
+        reconcileMembers(List.of(second, live));
+        assertThat(second.owned).hasSize(3).doesNotContainAnyElementsOf(live.owned);
+    }
+
+    @Test
+    void waitsForDeadMemberOnlyUntilItsRebalanceTimeoutOnceGroupRebalances() {
+        Member dead = new Member(null);
+        reconcileMembers(List.of(dead));
+        Member successor = new Member(null);
+
+        exchangeHeartbeats(10, List.of(successor));
+        broker.failOver();
+        exchangeHeartbeats(9, List.of(successor));
+        assertThat(successor.owned).isEmpty();
+        exchangeHeartbeats(5, List.of(successor));
+        assertThat(successor.owned).hasSize(6);
+    }
+
     @Test
     void keepsRenewedSessionAcrossFailover() {
         Member member = new Member(null).exchangeHeartbeat();
@@ -375,6 +408,14 @@ class ConsumerProtocolTest {
         }
     }
 
+    private void exchangeHeartbeats(int durationSeconds, List<Member> members) {
+        long endNanos = broker.simulation.getNowNanos()
+                + Duration.ofSeconds(durationSeconds).toNanos();
+        while (broker.simulation.getNowNanos() < endNanos) {
+            members.forEach(Member::exchangeHeartbeat);
+        }
+    }
+
     private ConsumerGroupDescribeResponseData.DescribedGroup describeGroup() {
         return broker.await(broker.coordinator.describeConsumerGroup(GROUP_ID));
     }
@@ -398,7 +439,7 @@ class ConsumerProtocolTest {
                     .setInstanceId(instanceId)
                     .setMemberEpoch(epoch);
             if (epoch == 0) {
-                request.setRebalanceTimeoutMs(REBALANCE_TIMEOUT_MS)
+                request.setRebalanceTimeoutMs(rebalanceTimeoutMs)
                         .setSubscribedTopicNames(List.of(FakeBroker.TOPIC))
                         .setSubscribedTopicRegex("depot-[0-9]{1,3}");
             }
@@ -413,7 +454,8 @@ class ConsumerProtocolTest {
         }
 
         CompletableFuture<ConsumerGroupHeartbeatResponseData> sendHeartbeat(ConsumerGroupHeartbeatRequestData request) {
-            broker.simulation.runFor(GroupConfig.createDefault().assignmentInterval());
+            broker.simulation.runFor(
+                    GroupConfig.createDefault(Duration.ofDays(400)).assignmentInterval());
             return broker.coordinator.handleConsumerHeartbeat(ORIGIN, request);
         }
 

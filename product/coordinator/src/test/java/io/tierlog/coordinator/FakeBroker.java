@@ -57,6 +57,7 @@ final class FakeBroker implements CoordinatorHost {
     final NavigableMap<Long, ByteBuffer> batches = new TreeMap<>();
     AppendFault nextAppendFault = AppendFault.NONE;
     boolean confirmsLeadership = true;
+    boolean hasController = true;
     int confirmationCount;
 
     long logStartOffset;
@@ -272,6 +273,10 @@ final class FakeBroker implements CoordinatorHost {
 
     @Override
     public CompletableFuture<?> supersedeRecords(Leadership leadership, long offset) {
+        if (!hasController) {
+            return CompletableFuture.failedFuture(
+                    new RequestException(Errors.REQUEST_TIMED_OUT, "No controller is active"));
+        }
         return completeLater(leadership, () -> {
             supersededOffset = offset;
             publishImage();
@@ -348,7 +353,9 @@ final class FakeBroker implements CoordinatorHost {
                 List.of(),
                 List.of(),
                 supersededOffset,
-                RemoteLog.NO_RESERVATION);
+                RemoteLog.NO_RESERVATION,
+                List.of(),
+                null);
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = new MetadataImage(
                 image.clusterId(),
@@ -367,7 +374,8 @@ final class FakeBroker implements CoordinatorHost {
                 image.accessControl(),
                 image.committedLogs(),
                 image.restoreState(),
-                TailStreams.EMPTY);
+                TailStreams.EMPTY,
+                image.auditLog());
         loop.execute(() -> {
             image = next;
             imageListener.run();
@@ -377,7 +385,7 @@ final class FakeBroker implements CoordinatorHost {
     /** Returns settings with which a short test has fragmented entries and checkpoints of several entries. */
     static CoordinatorConfig createCoordinatorConfig() {
         return new CoordinatorConfig(
-                GroupConfig.createDefault(),
+                GroupConfig.createDefault(Duration.ofDays(400)),
                 new GroupCheckpointer.Policy(4 << 10, Duration.ofMinutes(1), 4),
                 256,
                 1_000,

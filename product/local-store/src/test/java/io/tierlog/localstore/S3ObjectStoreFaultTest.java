@@ -127,7 +127,7 @@ class S3ObjectStoreFaultTest {
     }
 
     @Test
-    void deliversHeldPutAfterItsCallerGaveUp() throws Exception {
+    void deliversHeldPutAfterItsCallerTimedOut() throws Exception {
         FaultControl control = new FaultProxyClient(proxy.getEndpoint());
         control.setRules(injectFault(Fault.HOLD).withMethod("PUT"));
         CompletableFuture<Void> put = putContent();
@@ -258,6 +258,17 @@ class S3ObjectStoreFaultTest {
         assertThat(store.listMultipartUploads(BucketCheck.KEY_PREFIX + "broker-1")
                         .join())
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "1000, 2"})
+    void bucketCheckReportsOnlyPersistentCorruption(int corruptedCount, int expectedProblemCount) {
+        proxy.setRules(injectFault(Fault.CORRUPT_RESPONSE)
+                .withMethod("GET")
+                .withUriPattern("/node$")
+                .withMaxCount(corruptedCount));
+
+        assertThat(BucketCheck.findProblems(store, "node")).hasSize(expectedProblemCount);
     }
 
     @Test

@@ -46,6 +46,14 @@ public record CommittedLog(List<EpochStart> epochs, int commitEpoch, long endOff
         return new LogPosition(commitEpoch, endOffset);
     }
 
+    /** Returns the offset at which a later epoch has replaced records of a log that ended at {@code end}, or its end offset. */
+    public long findReplacedOffset(LogPosition end) {
+        return epochs.stream()
+                .filter(start -> start.epoch() > end.epoch())
+                .mapToLong(EpochStart::startOffset)
+                .reduce(end.endOffset(), Math::min);
+    }
+
     /** Returns the later epochs and the later commit of both reports. */
     public CommittedLog mergeReport(CommittedLog other) {
         CommittedLog laterCommit = other.getEndPosition().compareTo(getEndPosition()) > 0 ? other : this;

@@ -22,7 +22,7 @@ public record DeletedTopicName(String originalName, UUID topicId) {
         }
     }
 
-    /** Returns the name under which clients know, or knew, the topic {@code name}. */
+    /** Returns the name that clients use for the topic {@code name}, or used before its deletion. */
     public static String getOriginalName(String name) {
         DeletedTopicName parsed = parseName(name);
         return parsed == null ? name : parsed.originalName;

@@ -36,13 +36,8 @@ public record DeletionQueue(
      * @param gracePeriodMs how long a deletion waits, so that running reads finish
      * @param secondPassDelayMs how long the second deletion of an aborted upload waits after the first
      * @param maxIndex the index of the newest snapshot in the bucket; what it does not record as deleted is withheld
+     * @param isWithheld selects further deletions to withhold
      */
-    public List<PendingDeletion> getDueDeletions(
-            long clusterTimeMs, long gracePeriodMs, long secondPassDelayMs, long maxIndex, int maxCount) {
-        return getDueDeletions(clusterTimeMs, gracePeriodMs, secondPassDelayMs, maxIndex, maxCount, _ -> false);
-    }
-
-    /** Like the method above, without the deletions that satisfy {@code isWithheld}. */
     public List<PendingDeletion> getDueDeletions(
             long clusterTimeMs,
             long gracePeriodMs,

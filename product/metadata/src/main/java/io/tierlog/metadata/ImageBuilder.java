@@ -197,19 +197,7 @@ final class ImageBuilder {
     }
 
     private void addPartitions(Topic topic, List<PartitionState> states, long reservedEndOffset) {
-        RemoteLog remoteLog = new RemoteLog(
-                0,
-                0,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                0,
-                reservedEndOffset,
-                List.of(),
-                null);
+        RemoteLog remoteLog = RemoteLog.createEmpty(reservedEndOffset);
         List<Partition> partitions =
                 states.stream().map(state -> new Partition(state, remoteLog)).toList();
         setPartitions(

@@ -66,46 +66,6 @@ public record MetadataImage(
             TailStreams.EMPTY,
             AuditLog.EMPTY);
 
-    /** Creates an image with an empty audit log. */
-    public MetadataImage(
-            UUID clusterId,
-            @Nullable UUID bucketId,
-            int featureLevel,
-            int generation,
-            MetadataPosition position,
-            long clusterTimeMs,
-            TreePMap<Integer, BrokerRegistration> brokers,
-            TreePMap<UUID, Topic> topics,
-            TreePMap<String, UUID> topicIdsByName,
-            long nextProducerId,
-            long firstTrackedProducerId,
-            DeletionQueue deletionQueue,
-            TreePMap<PartitionId, UnpublishedGap> unpublishedGaps,
-            AccessControl accessControl,
-            TreePMap<PartitionId, CommittedLog> committedLogs,
-            @Nullable RestoreState restoreState,
-            TailStreams tail) {
-        this(
-                clusterId,
-                bucketId,
-                featureLevel,
-                generation,
-                position,
-                clusterTimeMs,
-                brokers,
-                topics,
-                topicIdsByName,
-                nextProducerId,
-                firstTrackedProducerId,
-                deletionQueue,
-                unpublishedGaps,
-                accessControl,
-                committedLogs,
-                restoreState,
-                tail,
-                AuditLog.EMPTY);
-    }
-
     /** Offsets that recovery skipped, and the index of the entry that recorded them. */
     public record UnpublishedGap(OffsetRange offsets, long index) {}
 

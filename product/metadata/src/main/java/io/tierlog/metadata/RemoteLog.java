@@ -70,28 +70,18 @@ public record RemoteLog(
                 null);
     }
 
-    /** Creates a chain that has not been compacted. */
-    public RemoteLog(
-            long logStartOffset,
-            long endOffset,
-            List<PageReference> pages,
-            List<RemoteSegment> segments,
-            List<EpochStart> epochs,
-            List<OffsetRange> gaps,
-            List<OpenUpload> openUploads,
-            List<RemoteSegment> detachedSegments,
-            long supersededOffset,
-            long reservedEndOffset) {
-        this(
-                logStartOffset,
-                endOffset,
-                pages,
-                segments,
-                epochs,
-                gaps,
-                openUploads,
-                detachedSegments,
-                supersededOffset,
+    /** Returns the chain of a new partition, whose leader may assign the offsets below {@code reservedEndOffset}. */
+    public static RemoteLog createEmpty(long reservedEndOffset) {
+        return new RemoteLog(
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
                 reservedEndOffset,
                 List.of(),
                 null);

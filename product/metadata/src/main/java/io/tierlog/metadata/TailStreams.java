@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
- * What the metadata knows about the tail objects in the bucket.
+ * The metadata of the tail objects in the bucket.
  *
  * @param nextStreamId above the id of every stream so far; its high bits are the generation
  * @param confirmedEnds for each partition, a position up to which the bucket has every record. A new leader uploads from there

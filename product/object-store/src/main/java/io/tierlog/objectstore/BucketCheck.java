@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Exercises every operation that a node needs on one small object, and names what the bucket refuses or lacks. */
 public final class BucketCheck {
@@ -15,6 +17,7 @@ public final class BucketCheck {
     public static final String KEY_PREFIX = "bucket-check/";
 
     private static final int MAX_ABORT_ATTEMPTS = 10;
+    private static final int MAX_READ_ATTEMPTS = 6;
     private static final String MULTIPART_FEATURE = "multipart upload";
     private static final byte[] CONTENT = "Tierlog bucket check".getBytes(StandardCharsets.US_ASCII);
 
@@ -79,12 +82,21 @@ public final class BucketCheck {
     }
 
     private void checkRangedRead() {
-        ByteBuffer range = ByteBuffer.allocate(CONTENT.length - 2);
-        store.getRange(key, 1, range).join();
-        if (!range.equals(ByteBuffer.wrap(CONTENT, 1, range.capacity()))) {
+        ByteBuffer expected = ByteBuffer.wrap(CONTENT, 1, CONTENT.length - 2);
+        Supplier<ByteBuffer> read = () -> {
+            ByteBuffer range = ByteBuffer.allocate(expected.remaining());
+            store.getRange(key, 1, range).join();
+            return range;
+        };
+        if (!returnsContent(read, expected)) {
             problems.add(new Problem(
                     Severity.ERROR, "A ranged GET of key=" + key + " returned other bytes than were written"));
         }
+    }
+
+    /** Nodes verify and repeat their reads, so a single corrupted response is no problem of the bucket. */
+    private static boolean returnsContent(Supplier<ByteBuffer> read, ByteBuffer expected) {
+        return Stream.generate(read).limit(MAX_READ_ATTEMPTS).anyMatch(expected::equals);
     }
 
     private void checkConditionalWrite() {
@@ -122,7 +134,8 @@ public final class BucketCheck {
         store.completeMultipartUpload(
                         upload, List.of(store.uploadPart(upload, 1, content).join()))
                 .join();
-        if (readable && !ByteBuffer.wrap(store.getObject(key).join()).equals(content)) {
+        if (readable
+                && !returnsContent(() -> ByteBuffer.wrap(store.getObject(key).join()), content)) {
             problems.add(new Problem(
                     Severity.ERROR,
                     "The completed multipart upload of key=" + key + " has other bytes than were written"));

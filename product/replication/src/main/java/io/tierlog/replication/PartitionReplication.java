@@ -24,6 +24,7 @@ import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.SharedBlock;
+import io.tierlog.storage.producer.ProducerCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -56,8 +57,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         /** Reports a completed sync of the leader's log. */
         void onLeaderSynced();
 
-        /** Requires the leader's open segment to be closed at once, because only a closed one can be repaired. */
-        void onOpenSegmentDamaged();
+        /** Requires the open segment to be closed at once, because only a closed one can be repaired or uploaded. */
+        void onSegmentCloseRequired();
 
         /** Reports that a segment was closed or found damaged. */
         void onSegmentsChanged();
@@ -93,7 +94,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     private boolean hasRecoveryUploader;
 
     /** The leader epoch in which the log's irreplaceable segments were last retained. */
-    private int retentionEpoch = LogPosition.NO_EPOCH;
+    private int retainedCopyEpoch = LogPosition.NO_EPOCH;
 
     PartitionReplication(
             NodeEnvironment environment,
@@ -201,7 +202,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         }
         // Only a closed segment can be repaired, and only the leader decides where a segment ends.
         if (role instanceof Role.Leader && !segment.isClosed()) {
-            listener.onOpenSegmentDamaged();
+            listener.onSegmentCloseRequired();
         } else if (role instanceof Role.Follower && !segment.isClosed()) {
             stopRole();
             discardDamagedSegment(segment.getStartOffset(), getState().leaderEpoch());
@@ -270,7 +271,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     }
 
     /**
-     * Makes a follower copy a damaged segment again that cannot be repaired, because it is open or must be cut. It may hold
+     * Makes a follower copy a damaged segment again that cannot be repaired, because it is open or must be truncated. It may hold
      * committed records, so the replica must first leave the ISR and the eligible replicas.
      */
     private void discardDamagedSegment(long offset, int leaderEpoch) {
@@ -381,10 +382,10 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         return new LogComparison(log, partition, cluster.getImage().getCommittedLog(log.getPartitionId()));
     }
 
-    /** Returns whether the log may be reset or cut. Otherwise it copies segments first, and then starts the role again. */
+    /** Returns whether the log may be reset or truncated. Otherwise it copies segments first, and then starts the role again. */
     private boolean retainIrreplaceableSegments() {
         int leaderEpoch = getState().leaderEpoch();
-        if (retentionEpoch == leaderEpoch) {
+        if (retainedCopyEpoch == leaderEpoch) {
             return true;
         }
         CompletableFuture<?> copy = retainedCopies.retainSegments(compareLog());
@@ -394,7 +395,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         awaitLogChange(
                 copy,
                 () -> {
-                    retentionEpoch = leaderEpoch;
+                    retainedCopyEpoch = leaderEpoch;
                     startRole();
                 },
                 failure -> {
@@ -409,7 +410,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
 
     /**
      * Starts to upload the log if a recovery has chosen it. Returns false if tail objects must be replayed, or a suffix that the recovery skips
-     * must be retained and cut first; the role then starts again.
+     * must be retained and truncated first; the role then starts again.
      */
     private boolean prepareRecoveryUpload(PartitionState state) {
         TailRecovery recovery = state.recovery();
@@ -428,10 +429,10 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             if (!retainIrreplaceableSegments()) {
                 return false;
             }
-            cutLogForRecovery(new LogPosition(lastSegment.getEpoch(), endOffset));
+            truncateForRecovery(new LogPosition(lastSegment.getEpoch(), endOffset));
             return false;
         }
-        listener.onOpenSegmentDamaged();
+        listener.onSegmentCloseRequired();
         log.advanceHighWatermark(endOffset);
         uploadingForRecovery = true;
         requestRecoveryUploads();
@@ -448,7 +449,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         }
     }
 
-    /** Cuts or resets the log to {@code start} and starts the role again, or replays the tail if the log ends there. */
+    /** Truncates or resets the log to {@code start} and starts the role again, or replays the tail if the log ends there. */
     private void prepareReplay(LogPosition start, long endOffset) {
         if (getEndPosition().equals(start)) {
             replayTail(endOffset);
@@ -460,14 +461,14 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         if (start.equals(partition.remoteLog().getEndPosition())) {
             resumeFromRemoteChain();
         } else {
-            cutLogForRecovery(start);
+            truncateForRecovery(start);
         }
     }
 
-    private void cutLogForRecovery(LogPosition position) {
+    private void truncateForRecovery(LogPosition position) {
         awaitLogChange(log.truncate(position), this::startRole, failure -> {
             LOG.warn(
-                    "Cannot cut partition={} at offset={} for its recovery: {}",
+                    "Cannot truncate partition={} at offset={} for its recovery: {}",
                     log.getPartitionId(),
                     position.endOffset(),
                     failure.toString());
@@ -563,7 +564,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                 position,
                 leaderEpoch);
         awaitLogChange(
-                log.reset(position, producerSnapshot),
+                position.endOffset() == partition.remoteLog().findLostEndOffset()
+                        ? resetAboveGap(position, producerSnapshot)
+                        : log.reset(position, producerSnapshot),
                 () -> {
                     if (getState().leaderEpoch() == leaderEpoch && getState().hasWritableLeader()) {
                         startLeader();
@@ -572,6 +575,14 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                     }
                 },
                 this::failFatally);
+    }
+
+    private CompletableFuture<Void> resetAboveGap(LogPosition position, byte[] producerSnapshot) {
+        try {
+            return log.reset(position, ProducerCodec.removePlaceholders(producerSnapshot));
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     private void startLeader() {

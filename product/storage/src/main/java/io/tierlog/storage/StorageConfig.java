@@ -21,6 +21,9 @@ public record StorageConfig(
         SpareFileConfig spareFiles,
         Duration producerExpiration,
         long producerStateBytes) {
+    /** The subdirectory with the copies of segments that a recovery has skipped. They count toward the capacity. */
+    public static final String RETAINED_DIRECTORY_NAME = "retained";
+
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
 

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 
-/** Applies random changes to one log and to its model, and remembers which model states a crash may leave. */
+/** Applies random changes to one log and to its model, and records which model states a crash may leave. */
 final class ModelReplica implements LocalLog.Listener {
     private static final int PRODUCER_COUNT = 3;
     private static final ZstdCodec CODEC = new ZstdCodec(new UnpooledByteBufAllocator(false));

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Real threads, native memory and direct I/O, with several laps of the ring and restarts without a checkpoint. */
+/** Real threads, native memory and direct I/O, with several wraparounds of the ring and restarts without a checkpoint. */
 @Timeout(120)
 class RealDiskTest {
     private static final UUID TOPIC_ID = new UUID(1, 2);

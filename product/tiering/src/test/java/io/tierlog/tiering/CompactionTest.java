@@ -109,8 +109,9 @@ class CompactionTest {
         checkVerification();
     }
 
-    @Test
-    void compactsABacklogOfSmallSegmentsBetweenFrequentLeaderChanges() {
+    @ParameterizedTest
+    @ValueSource(ints = {15, 5})
+    void compactsABacklogOfSmallSegmentsBetweenFrequentLeaderChanges(int epochSeconds) {
         TieringConfig tiny = TieringFixture.TINY_CONFIG;
         // With this memory, no pass ends at the limit of its marks.
         var compactor = new CompactorConfig(1 << 20, tiny.compactor().passInterval());
@@ -131,8 +132,8 @@ class CompactionTest {
         fixture.store.setLatency(Duration.ofMillis(15), Duration.ofMillis(15));
 
         fixture.alterSettings("cleanup.policy=compact");
-        for (int change = 0; change < 30; change++) {
-            fixture.simulation.runFor(Duration.ofSeconds(15));
+        for (int change = 0; change < 450 / epochSeconds; change++) {
+            fixture.simulation.runFor(Duration.ofSeconds(epochSeconds));
             fixture.changeEpoch(false);
         }
 

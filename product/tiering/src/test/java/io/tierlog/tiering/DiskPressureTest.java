@@ -100,7 +100,7 @@ class DiskPressureTest {
     }
 
     @Test
-    void throttlesThenRefusesDuringAnOutageAndRecoversUnaided() {
+    void throttlesThenRefusesDuringAnOutageAndRecoversAutomatically() {
         fixture.store.setOutage(true);
         produceFor(Duration.ofSeconds(4), 25);
         assertThat(fixture.leader.tiering.getStatus().timeUntilFullMs()).isBetween(2_000L, 10_000L);

@@ -51,7 +51,7 @@ class RandomFaultTest {
         Set<String> queuedKeys = new HashSet<>();
         MetadataImage image = fixture.controller.image;
         for (PendingDeletion deletion :
-                image.deletionQueue().getDueDeletions(Long.MAX_VALUE / 2, 0, 0, Long.MAX_VALUE, 100_000)) {
+                image.deletionQueue().getDueDeletions(Long.MAX_VALUE / 2, 0, 0, Long.MAX_VALUE, 100_000, _ -> false)) {
             queuedKeys.add(ObjectKeys.formatKey(
                     image.clusterId(),
                     deletion.partitionId(),

@@ -265,10 +265,12 @@ final class TieringFixture {
                 new UUID(1, ++startCount),
                 new UUID(2, 2),
                 address,
+                null,
                 address,
                 null,
                 1,
-                false);
+                false,
+                0);
         controller.commitChange(entry -> entry.registerBroker(start));
     }
 

@@ -52,6 +52,9 @@ class TransactionGapTest {
         assertThat(readAbortedTransactions(tiering, 6))
                 .extracting(AbortedTransaction::producerId)
                 .containsExactly(3L, 5L);
+        // A repeated read does not report the lost marker again.
+        readAbortedTransactions(tiering, 0);
+        assertThat(fixture.leader.getMetric("transaction_outcomes_lost_total")).isOne();
     }
 
     private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {

@@ -7,7 +7,6 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
-import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
@@ -137,24 +136,7 @@ class VerificationTest {
                 topic.name(),
                 topic.config(),
                 List.of(new Partition(topic.partitions().getFirst().state(), brokenLog)));
-        imageSource = () -> new MetadataImage(
-                image.clusterId(),
-                image.bucketId(),
-                image.featureLevel(),
-                0,
-                image.position(),
-                0,
-                image.brokers(),
-                image.topics().plus(topic.topicId(), brokenTopic),
-                image.topicIdsByName(),
-                0,
-                image.firstTrackedProducerId(),
-                image.deletionQueue(),
-                image.unpublishedGaps(),
-                image.accessControl(),
-                image.committedLogs(),
-                image.restoreState(),
-                TailStreams.EMPTY);
+        imageSource = () -> image.withPlacement(image.brokers(), image.topics().plus(topic.topicId(), brokenTopic));
         assertThat(findDamage())
                 .extracting(Damage::kind, Damage::startOffset)
                 .containsExactly(

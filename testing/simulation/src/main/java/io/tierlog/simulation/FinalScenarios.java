@@ -120,7 +120,7 @@ final class FinalScenarios {
 
     /** Loses the controllers and some broker disks, just after a replica has fallen behind. */
     private void restoreControllers() {
-        // Only a snapshot knows the assignments, and it follows a reassignment within seconds.
+        // Only a snapshot stores the assignments, and it follows a reassignment within seconds.
         simulation.runFor(Duration.ofSeconds(15));
         cluster.chooseElement(cluster.getBrokers()).getNode().crash();
         boolean toleratesCrash = partitions.stream()

@@ -118,7 +118,7 @@ public final class SeedRun {
         workload.startClients(random.nextInt(1, 4), settings, commitsOffsets);
         LOG.info("Created partitions={} with settings={}", workload.getAllPartitions(), settings);
         if (Incident.DISK_DISASTERS.contains(incident)) {
-            // Nothing can report the loss of a topic that neither a snapshot nor a disk knows.
+            // Nothing can report the loss of a topic that neither a snapshot nor a disk contains.
             simulation.runFor(Duration.ofMillis(500));
         }
     }

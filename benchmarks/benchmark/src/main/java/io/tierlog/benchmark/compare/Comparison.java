@@ -137,13 +137,19 @@ public final class Comparison {
                                     "compile")
                             : List.of(system.getValue().resolve("tierlog").toString(), "--help"));
         }
-        runSetupCommand(List.of(
+        List<String> pinCommand = List.of(
                 "taskset",
                 "-a",
                 "-p",
                 "-c",
                 layout.generatorCpus(),
-                String.valueOf(ProcessHandle.current().pid())));
+                String.valueOf(ProcessHandle.current().pid()));
+        try {
+            runSetupCommand(pinCommand);
+        } catch (IOException _) {
+            // taskset fails if a compiler thread ends between its listing and its move.
+            runSetupCommand(pinCommand);
+        }
         LOG.info("{}", layout);
     }
 

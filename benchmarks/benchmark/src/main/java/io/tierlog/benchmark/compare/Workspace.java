@@ -159,7 +159,8 @@ final class Workspace implements AutoCloseable {
 
     private static int findFreePorts() {
         return ThreadLocalRandom.current()
-                .ints(100, 10_000, 32_000)
+                // Ephemeral ports start at 16,384 on some machines.
+                .ints(100, 10_000, 16_384 - PORT_COUNT)
                 .filter(firstPort ->
                         IntStream.range(firstPort, firstPort + PORT_COUNT).allMatch(Workspace::isPortFree))
                 .findFirst()

@@ -40,11 +40,6 @@ public final class ReplayConfig {
             description = "Each job looks up a random timestamp before each batch of records.")
     boolean lookups;
 
-    public ReplayConfig setPartitionCount(int partitionCount) {
-        this.partitionCount = partitionCount;
-        return this;
-    }
-
     public int getJobCount(LoadConfig live) {
         int defaultCount = switch (live.getWorkload()) {
             case REPLAY -> 1;

@@ -31,7 +31,7 @@ class ReportTest {
     }
 
     @Test
-    void mergesHistogramsBeforeItJudgesAStep() {
+    void mergesHistogramsBeforeItEvaluatesAStep() {
         StepResult merged = createRun("a", createStep(1000, 5))
                 .mergeWith(createRun("a", createStep(1000, 80)))
                 .steps()

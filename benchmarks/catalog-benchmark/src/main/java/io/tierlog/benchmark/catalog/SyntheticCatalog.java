@@ -5,6 +5,7 @@ import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.config.ProcessBudget;
+import io.tierlog.metadata.AuditLog;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
@@ -115,7 +116,8 @@ final class SyntheticCatalog {
                 image.accessControl(),
                 image.committedLogs(),
                 image.restoreState(),
-                TailStreams.EMPTY);
+                TailStreams.EMPTY,
+                AuditLog.EMPTY);
     }
 
     List<ExpiringSegment> getExpiringSegments(int partitionIndex) {
@@ -139,7 +141,17 @@ final class SyntheticCatalog {
         Endpoint address = new Endpoint("127.0.0.1", 1);
         for (int brokerId = 1; brokerId <= options.brokerCount; brokerId++) {
             entry.registerBroker(new BrokerStart(
-                    clusterId, brokerId, UUID.randomUUID(), UUID.randomUUID(), address, address, null, 1, false));
+                    clusterId,
+                    brokerId,
+                    UUID.randomUUID(),
+                    UUID.randomUUID(),
+                    address,
+                    null,
+                    address,
+                    null,
+                    1,
+                    false,
+                    0));
         }
         // The jitter halves the mean age at which a segment closes.
         String segmentMs = Long.toString(Math.round(2000 * options.partitionCount / options.expiryRate));

@@ -78,13 +78,13 @@ public final class LeaderRequest<T> {
 
     /** Continues with {@code nextStep} when an ISR of minimum size has confirmed the leader epoch. */
     void awaitConfirmation(Runnable nextStep) {
-        partition.checkNotCutOff();
+        partition.checkNotIsolated();
         awaitFuture(partition.requireLeadership().confirmLeadership(), ignored -> nextStep.run());
     }
 
     /** Continues with {@code nextStep} when the controller has accepted {@code request}. */
     void awaitController(ControllerRequest<?> request, Runnable nextStep) {
-        partition.checkNotCutOff();
+        partition.checkNotIsolated();
         awaitFuture(controller.sendRequest(request), ignored -> nextStep.run());
     }
 
@@ -107,7 +107,7 @@ public final class LeaderRequest<T> {
 
     private void onMetadataChanged() {
         if (partition.isDeleted()
-                || partition.isCutOff()
+                || partition.isIsolated()
                 || partition.getState().leaderEpoch() != leaderEpoch) {
             failRequest(partition.createNotLeaderException());
         } else if (metadataCheck != null) {

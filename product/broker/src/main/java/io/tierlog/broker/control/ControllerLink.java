@@ -15,6 +15,8 @@ import io.tierlog.metadata.wire.ControllerMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,11 +27,11 @@ import org.slf4j.LoggerFactory;
  * reconnects automatically. Owned by the metadata client's loop.
  */
 final class ControllerLink implements ConnectionHandler {
-    /** The interval of {@link #handleTick}. Silence is counted in ticks, so that a pause of this broker does not count. */
+    /** The interval of {@link #handleTick}. The read timeout is counted in ticks, so that a pause of this broker does not count. */
     static final Duration TICK_INTERVAL = Duration.ofMillis(200);
 
     private static final Logger LOG = LoggerFactory.getLogger(ControllerLink.class);
-    private static final int SILENCE_TIMEOUT_TICKS = 15;
+    private static final int READ_TIMEOUT_TICKS = 15;
 
     /** Receives the events of a link. */
     interface Listener {
@@ -52,7 +54,7 @@ final class ControllerLink implements ConnectionHandler {
     /** The frame of {@code status} on the heap, so that its periodic repetition need not be decoded. */
     private ByteBuf statusFrame = Unpooled.EMPTY_BUFFER;
 
-    private int silentTickCount;
+    private int idleTickCount;
 
     ControllerLink(NodeEnvironment environment, EventLoop loop, Endpoint address, Listener listener) {
         this.network = environment.network();
@@ -80,17 +82,26 @@ final class ControllerLink implements ConnectionHandler {
         return bestLink;
     }
 
+    /** Returns the address and the last status of each controller, for a log message. */
+    static List<String> formatStatuses(List<ControllerLink> links) {
+        return links.stream()
+                .map(link -> link.address + " is " + Objects.toString(link.status, "unreachable"))
+                .toList();
+    }
+
+    /** Returns the state of the controller of each link. Callable from any thread. */
+    static CompletableFuture<List<ControllerStatus>> describeControllers(EventLoop loop, List<ControllerLink> links) {
+        CompletableFuture<List<ControllerStatus>> result = new CompletableFuture<>();
+        loop.execute(() -> result.complete(
+                links.stream().map(ControllerLink::describeController).toList()));
+        return result;
+    }
+
     Endpoint getAddress() {
         return address;
     }
 
-    /** Returns the controller's last status on the current connection, or null. */
-    @Nullable
-    ControllerMessage getStatus() {
-        return status;
-    }
-
-    ControllerStatus describeController() {
+    private ControllerStatus describeController() {
 
         if (status instanceof ControllerMessage.Standby(String haltReason, String waitReason)) {
             return haltReason != null
@@ -104,7 +115,7 @@ final class ControllerLink implements ConnectionHandler {
     }
 
     void connect() {
-        silentTickCount = 0;
+        idleTickCount = 0;
         connection = network.connect(address, 0, loop, this);
     }
 
@@ -115,7 +126,7 @@ final class ControllerLink implements ConnectionHandler {
     }
 
     void handleTick() {
-        if (connection != null && ++silentTickCount > SILENCE_TIMEOUT_TICKS) {
+        if (connection != null && ++idleTickCount > READ_TIMEOUT_TICKS) {
             resetConnection();
         }
     }
@@ -133,12 +144,12 @@ final class ControllerLink implements ConnectionHandler {
 
     @Override
     public void onPartialFrame() {
-        silentTickCount = 0;
+        idleTickCount = 0;
     }
 
     @Override
     public void onFrame(ByteBuf frame) {
-        silentTickCount = 0;
+        idleTickCount = 0;
         if (status != null && frame.equals(statusFrame)) {
             // Only a connection that lasts shortens the delay, so that a refused session is not repeated rapidly.
             backoff.reset();

@@ -175,10 +175,7 @@ public final class MetadataClient implements ControllerClient {
 
     /** Returns the state of each configured controller. */
     public CompletableFuture<List<ControllerStatus>> describeControllers() {
-        CompletableFuture<List<ControllerStatus>> result = new CompletableFuture<>();
-        loop.execute(() -> result.complete(
-                links.stream().map(ControllerLink::describeController).toList()));
-        return result;
+        return ControllerLink.describeControllers(loop, links);
     }
 
     private void connectLinks() {
@@ -202,11 +199,7 @@ public final class MetadataClient implements ControllerClient {
                     .forEach(link -> link.sendMessage(createHeartbeat()));
         }
         if (!connected && tickCount % WAIT_LOG_TICKS == 0) {
-            LOG.warn(
-                    "No session with an active controller: {}",
-                    links.stream()
-                            .map(link -> link.getAddress() + " is " + Objects.toString(link.getStatus(), "unreachable"))
-                            .toList());
+            LOG.warn("No session with an active controller: {}", ControllerLink.formatStatuses(links));
         }
     }
 

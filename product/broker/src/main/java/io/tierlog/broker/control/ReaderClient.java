@@ -105,10 +105,7 @@ public final class ReaderClient implements ControllerClient {
 
     /** Returns the state of each configured controller. */
     public CompletableFuture<List<ControllerStatus>> describeControllers() {
-        return Futures.startOn(
-                loop,
-                () -> CompletableFuture.completedFuture(
-                        links.stream().map(ControllerLink::describeController).toList()));
+        return ControllerLink.describeControllers(loop, links);
     }
 
     private CompletableFuture<Object> addRequest(ControllerRequest<?> request) {
@@ -164,9 +161,7 @@ public final class ReaderClient implements ControllerClient {
             LOG.warn(
                     "No session with an active controller that has appliedPosition={}: {}",
                     follower.getHighestApplied(),
-                    links.stream()
-                            .map(link -> link.getAddress() + " is " + Objects.toString(link.getStatus(), "unreachable"))
-                            .toList());
+                    ControllerLink.formatStatuses(links));
         }
     }
 

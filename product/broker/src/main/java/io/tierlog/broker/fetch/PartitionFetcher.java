@@ -172,7 +172,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         long limitOffset = current.getRecords().getReadLimitOffset(options.readCommitted());
         if (offset >= limitOffset) {
             // The committed records stay readable, but only another leader can have later ones.
-            current.checkNotCutOff();
+            current.checkNotIsolated();
         }
         if (offset > current.getRecords().getEndOffset()) {
             return evaluateOffsetAboveLog(current, result);

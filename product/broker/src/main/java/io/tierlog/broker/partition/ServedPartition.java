@@ -37,7 +37,7 @@ public final class ServedPartition {
     private PartitionState state;
     private ReadablePartition records;
     private @Nullable Leadership leadership;
-    private boolean cutOff;
+    private boolean isolated;
     private boolean deleted;
     private long producedBytes;
     private long fetchedBytes;
@@ -86,13 +86,13 @@ public final class ServedPartition {
      * Returns whether this replica reaches neither a controller nor its whole ISR. It cannot commit then, and may have been
      * replaced without receiving the new metadata.
      */
-    public boolean isCutOff() {
-        return cutOff;
+    public boolean isIsolated() {
+        return isolated;
     }
 
-    /** Throws the error that makes a client look for another leader if {@link #isCutOff}. */
-    public void checkNotCutOff() {
-        if (cutOff) {
+    /** Throws the error that makes a client look for another leader if {@link #isIsolated}. */
+    public void checkNotIsolated() {
+        if (isolated) {
             throw new RequestException(
                     Errors.NOT_LEADER_OR_FOLLOWER,
                     "brokerId=%d reaches neither a controller nor all of isr=%s of %s"
@@ -186,8 +186,8 @@ public final class ServedPartition {
         leadership = newLeadership;
     }
 
-    public void setCutOff(boolean isCutOff) {
-        cutOff = isCutOff;
+    public void setIsolated(boolean isIsolated) {
+        isolated = isIsolated;
     }
 
     public void countProducedBytes(int sizeBytes) {

@@ -1,30 +1,24 @@
 package io.tierlog.broker.reader;
 
-import io.tierlog.broker.partition.ReadablePartition;
-import io.tierlog.common.EpochStart;
-import io.tierlog.common.OffsetRange;
+import io.tierlog.broker.partition.RemotePartition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.StableOffsets;
 import io.tierlog.storage.LocalLog;
-import io.tierlog.storage.TailRange;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.ReaderTiering;
 import io.tierlog.tiering.context.ReadInputs;
 import io.tierlog.tiering.read.ColdReadResult;
 import io.tierlog.tiering.read.ReplicaReader;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The records that a reader serves of one partition: those of its committed segments. Owned by a shard's event loop. */
-final class UploadedPartition implements ReadablePartition, ReadInputs {
+final class UploadedPartition implements RemotePartition, ReadInputs {
     private final EventLoop loop;
     private final PartitionId partitionId;
     private final Supplier<MetadataImage> imageSupplier;
@@ -84,11 +78,6 @@ final class UploadedPartition implements ReadablePartition, ReadInputs {
         return closed;
     }
 
-    @Override
-    public long getLocalStartOffset() {
-        return getHighWatermark();
-    }
-
     /** A restore can still undo an unpublished gap, and DeleteRecords can remove records before their upload. */
     @Override
     public long getHighWatermark() {
@@ -103,30 +92,10 @@ final class UploadedPartition implements ReadablePartition, ReadInputs {
         return Math.min(StableOffsets.findLastStableOffset(remoteLog), getHighWatermark());
     }
 
-    @Override
-    public List<AbortedTransaction> listAbortedTransactions(OffsetRange tailRange) {
-        return List.of();
-    }
-
     /** The brokers may have any later offset, so a consumer beyond the high watermark waits, and is never out of range. */
     @Override
     public long getEndOffset() {
         return Long.MAX_VALUE;
-    }
-
-    @Override
-    public List<EpochStart> getEpochs() {
-        return remoteLog.epochs();
-    }
-
-    @Override
-    public long getLastEpochEndOffset() {
-        return remoteLog.endOffset() + PartitionState.OFFSET_CEILING_DISTANCE;
-    }
-
-    @Override
-    public @Nullable TailRange findTailRange(long offset, int maxBytes, boolean readCommitted) {
-        return null;
     }
 
     @Override

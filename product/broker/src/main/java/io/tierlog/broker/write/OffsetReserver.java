@@ -31,7 +31,7 @@ final class OffsetReserver {
     /** The first request for a partition without a reservation. It binds at once, since it may be committed at any time. */
     private long firstRequestedEndOffset = RemoteLog.NO_RESERVATION;
 
-    /** {@code requestSender} asks the controller to reserve the offsets below its argument; only metadata shows the result. */
+    /** {@code requestSender} requests a reservation of the offsets below its argument; only metadata shows the result. */
     OffsetReserver(Clock clock, Supplier<RemoteLog> remoteLogSupplier, LongConsumer requestSender, long logEndOffset) {
         this.clock = clock;
         this.remoteLogSupplier = remoteLogSupplier;

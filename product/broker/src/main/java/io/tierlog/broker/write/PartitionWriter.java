@@ -106,7 +106,11 @@ public final class PartitionWriter {
         try {
             original = isMarker ? null : log.checkSequence(batch);
         } catch (RequestException refusal) {
-            if (refusal.getError() != Errors.DUPLICATE_SEQUENCE_NUMBER || !waitsForBucket(operation)) {
+            if (refusal.getError() != Errors.DUPLICATE_SEQUENCE_NUMBER) {
+                throw refusal;
+            }
+            requireNoSegmentAboveGap();
+            if (!waitsForBucket(operation)) {
                 throw refusal;
             }
             // Clients take this error for an acknowledgement of the original, which is below the high watermark.
@@ -271,6 +275,18 @@ public final class PartitionWriter {
                     Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
                     "The original of the retried batch, at offset=%d of %s, is lost in a gap"
                             .formatted(original.baseOffset(), partition));
+        }
+    }
+
+    /**
+     * Like {@link #requireSurvivingOriginal}, for an original whose offset is unknown. A recovery that keeps a segment above a gap
+     * records another gap after that segment.
+     */
+    private void requireNoSegmentAboveGap() {
+        if (partition.getRemoteLog().listLostRanges().size() > 1) {
+            throw new RequestException(
+                    Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+                    "The original of the retried batch may be lost in a gap of %s".formatted(partition));
         }
     }
 

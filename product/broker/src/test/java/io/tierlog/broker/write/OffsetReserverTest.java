@@ -15,12 +15,8 @@ class OffsetReserverTest {
     private final List<Long> requests = new ArrayList<>();
     private long nowNanos;
     private long reservedEndOffset = MIN_COUNT;
-    private final OffsetReserver reserver = new OffsetReserver(
-            new FakeClock(),
-            () -> new RemoteLog(
-                    0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0, reservedEndOffset),
-            requests::add,
-            0);
+    private final OffsetReserver reserver =
+            new OffsetReserver(new FakeClock(), () -> RemoteLog.createEmpty(reservedEndOffset), requests::add, 0);
 
     @Test
     void refusesOffsetsAboveTheReservationUntilTheMetadataExtendsIt() {
@@ -49,7 +45,7 @@ class OffsetReserverTest {
     }
 
     @Test
-    void obeysItsFirstRequestBeforeTheMetadataHasIt() {
+    void enforcesItsFirstRequestBeforeTheMetadataHasIt() {
         reservedEndOffset = RemoteLog.NO_RESERVATION;
         assertThat(reserver.admitOffsets(10)).isTrue();
         nowNanos += Duration.ofSeconds(2).toNanos();

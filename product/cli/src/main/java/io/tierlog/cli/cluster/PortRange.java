@@ -18,6 +18,9 @@ public final class PortRange implements Closeable {
     private static final int FIRST_BASE_PORT = 10_000;
     private static final int RANGE_COUNT = 110;
 
+    /** The ranges below port 16,384 are tried first, because the ephemeral ports of some systems start there, not at 32,768. */
+    private static final int PREFERRED_RANGE_COUNT = (16_384 - FIRST_BASE_PORT) / ClusterLayout.PORT_COUNT;
+
     private final ServerSocket reservation;
 
     private PortRange(ServerSocket reservation) {
@@ -25,9 +28,10 @@ public final class PortRange implements Closeable {
     }
 
     public static PortRange reserveRange() throws IOException {
-        int firstIndex = RandomGenerator.getDefault().nextInt(RANGE_COUNT);
+        int firstIndex = RandomGenerator.getDefault().nextInt(PREFERRED_RANGE_COUNT);
         for (int attempt = 0; attempt < RANGE_COUNT; attempt++) {
-            int basePort = FIRST_BASE_PORT + (firstIndex + attempt) % RANGE_COUNT * ClusterLayout.PORT_COUNT;
+            int rangeIndex = attempt < PREFERRED_RANGE_COUNT ? (firstIndex + attempt) % PREFERRED_RANGE_COUNT : attempt;
+            int basePort = FIRST_BASE_PORT + rangeIndex * ClusterLayout.PORT_COUNT;
             int lastPort = basePort + ClusterLayout.PORT_COUNT - 1;
             ServerSocket reservation;
             try {

@@ -68,7 +68,8 @@ public final class DemoCommand extends BaseCommand {
             ClusterDirectory directory, ClusterLayout layout, Consumer<String> output) throws Exception {
         output.accept("Starting 3 brokers, 3 controllers and an S3 store in " + directory.getPath());
         directory.configureCluster(layout, Map.of());
-        // The demo ends before the optimizing compiler pays off, and on a small machine it would take the nodes' cores.
+        // The demo ends before the optimizing compiler saves time, and on a small machine it would use the nodes'
+        // cores.
         Map<String, String> environment = new HashMap<>(System.getenv());
         environment.putIfAbsent(JvmOptions.EXTRA_OPTIONS_VARIABLE, "-XX:TieredStopAtLevel=1");
         ClusterStopper stopper = new ClusterStopper(directory, output);

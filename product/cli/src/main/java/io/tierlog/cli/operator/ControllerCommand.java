@@ -21,7 +21,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Talks to the controllers directly, because brokers cannot start while the quorum is down. */
+/** Connects to the controllers directly, because brokers cannot start while the quorum is down. */
 @Command(
         name = "controller",
         description = "Show or change the controller quorum.",

@@ -25,7 +25,7 @@ final class GroupPlanner {
         groups = ReplicaGroups.formGroups(brokers, assignment::getRack, assignment::getSharedPartitionCount);
     }
 
-    /** Gives each ungrouped partition to the group that has room and most of its replicas, if there are too many of them. */
+    /** Assigns each ungrouped partition to the group that has capacity and most of its replicas, if there are too many of them. */
     void groupPartitions(int partitionCount) {
         List<Integer> ungroupedPartitions = IntStream.range(0, partitionCount)
                 .filter(partition -> assignment.getMembers(partition).length == GROUP_SIZE

@@ -71,7 +71,7 @@ public final class RestoreCommand extends BaseCommand {
         try (ObjectStore store =
                 localRestore != null ? localRestore.openStore(config) : S3ObjectStore.create(config, new Metrics())) {
             report = dryRun
-                    ? ClusterRestorer.rehearseRestore(store, clusterId)
+                    ? ClusterRestorer.previewRestore(store, clusterId)
                     : ClusterRestorer.restoreController(config, store, clusterId);
         }
         printResult(report, formatReport(report, config));

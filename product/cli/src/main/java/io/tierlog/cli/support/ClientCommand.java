@@ -13,7 +13,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** A command that talks to a running cluster. */
+/** A command that connects to a running cluster. */
 public abstract class ClientCommand extends BaseCommand {
     private static final String DEFAULT_BOOTSTRAP_SERVERS = "127.0.0.1:9092";
     private static final int REQUEST_TIMEOUT_MS = 10_000;

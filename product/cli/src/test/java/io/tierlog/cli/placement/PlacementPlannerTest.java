@@ -270,7 +270,7 @@ class PlacementPlannerTest {
             UUID startId = new UUID(random.nextLong(), random.nextLong());
             Endpoint address = new Endpoint("127.0.0.1", 9091 + brokerId);
             entry.registerBroker(new BrokerStart(
-                    null, brokerId, startId, directoryId, address, address, getRack(brokerId), 1, false));
+                    null, brokerId, startId, directoryId, address, null, address, getRack(brokerId), 1, false, 0));
         }
         entry.decideRequest(
                 new ControllerRequest.CreateTopic("events", PARTITION_COUNT, 3, List.of(), new TreeMap<>(), false));

@@ -28,29 +28,15 @@ public final class BatchBlockEncoder {
 
     /** Like {@link #encodeBlock(ByteBuf, long)}, but the result depends only on the arguments. */
     public BatchBlock encodeBlock(ByteBuf batches, long startChecksum, boolean attemptsCompression) {
-        long endOffset = 0;
-        long maxTimestamp = Long.MIN_VALUE;
-        long endChecksum = startChecksum;
-        int batchCount = 0;
+        BatchTotals totals = new BatchTotals(startChecksum);
         for (int index = batches.readerIndex();
                 index < batches.writerIndex();
                 index += RecordBatches.getSizeBytes(batches, index)) {
-            endOffset = RecordBatches.getEndOffset(batches, index);
-            maxTimestamp = Math.max(maxTimestamp, RecordBatches.getMaxTimestamp(batches, index));
-            endChecksum = RecordBatches.updateChecksum(endChecksum, batches, index);
-            batchCount++;
+            totals.addBatch(batches, index);
         }
         ByteBuf compressed = attemptsCompression && areIntact(batches) ? codec.compressBytes(batches) : null;
         ByteBuf stored = compressed != null ? compressed : batches.retainedSlice();
-        return new BatchBlock(
-                endOffset,
-                maxTimestamp,
-                startChecksum,
-                endChecksum,
-                batchCount,
-                batches.readableBytes(),
-                Checksums.computeCrc32c(stored.nioBuffer()),
-                stored);
+        return totals.createBlock(batches.readableBytes(), stored);
     }
 
     private static boolean isPrecompressed(ByteBuf batches) {

@@ -36,7 +36,7 @@ final class SnapshotPublisher {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotPublisher.class);
 
     /** How soon a change must reach the bucket, in ascending order. */
-    private enum Urgency {
+    private enum Priority {
         NONE,
         /** A restore finds it by itself, or does not need it. */
         PERIODIC,
@@ -59,11 +59,11 @@ final class SnapshotPublisher {
     private final GenerationCheck generationCheck;
     private final Worker worker;
     private final Backoff backoff;
-    /** That of the changes which no snapshot has. */
-    private Urgency urgency = Urgency.NONE;
+    /** The highest priority of the changes that no snapshot has. */
+    private Priority priority = Priority.NONE;
 
-    /** That of the changes which only the newest snapshot has; periodic ones need no second. */
-    private Urgency repeatUrgency = Urgency.NONE;
+    /** The highest priority of the changes that only the newest snapshot has; periodic ones need no second. */
+    private Priority repeatPriority = Priority.NONE;
 
     private @Nullable Timer timer;
 
@@ -105,7 +105,7 @@ final class SnapshotPublisher {
 
     void start() {
         requiredIndex = host.getImage().position().index();
-        urgency = Urgency.IMMEDIATE;
+        priority = Priority.IMMEDIATE;
         publishSnapshot();
     }
 
@@ -145,25 +145,25 @@ final class SnapshotPublisher {
         LOG.error("A metadata snapshot in the bucket is damaged or missing, and is replaced: {}", damage.toString());
         metrics.failureCount().increment();
         verifiedSnapshots.clear();
-        raiseUrgency(Urgency.IMMEDIATE);
+        raisePriority(Priority.IMMEDIATE);
     }
 
     void handleRecords(List<MetadataRecord> records) {
         long nextDeletionId = host.getImage().deletionQueue().nextDeletionId();
-        Urgency newUrgency = nextDeletionId == lastSeenNextDeletionId ? Urgency.NONE : Urgency.RETENTION;
+        Priority newPriority = nextDeletionId == lastSeenNextDeletionId ? Priority.NONE : Priority.RETENTION;
         lastSeenNextDeletionId = nextDeletionId;
         for (MetadataRecord record : records) {
-            newUrgency = Collections.max(List.of(newUrgency, classifyRecord(record)));
+            newPriority = Collections.max(List.of(newPriority, classifyRecord(record)));
         }
-        if (newUrgency == Urgency.IMMEDIATE) {
+        if (newPriority == Priority.IMMEDIATE) {
             requiredIndex = host.getImage().position().index();
         }
-        raiseUrgency(newUrgency);
+        raisePriority(newPriority);
     }
 
-    private void raiseUrgency(Urgency newUrgency) {
-        if (newUrgency.compareTo(urgency) > 0) {
-            urgency = newUrgency;
+    private void raisePriority(Priority newPriority) {
+        if (newPriority.compareTo(priority) > 0) {
+            priority = newPriority;
             scheduleSnapshot();
         }
     }
@@ -184,8 +184,8 @@ final class SnapshotPublisher {
     private void writeSnapshot(MetadataListing listing) {
         MetadataImage image = host.getImage();
         SnapshotId id = SnapshotId.fromImage(image);
-        Urgency writtenUrgency = urgency;
-        urgency = Urgency.NONE;
+        Priority writtenPriority = priority;
+        priority = Priority.NONE;
         lastSeenNextDeletionId = image.deletionQueue().nextDeletionId();
         loop.handleCompletion(
                 worker.submit(() -> SnapshotId.encodeSnapshot(image))
@@ -196,14 +196,14 @@ final class SnapshotPublisher {
                     lastPublishNanos = clock.getMonotonicNanos();
                     failure = null;
                     backoff.reset();
-                    repeatUrgency = writtenUrgency == Urgency.PERIODIC ? Urgency.NONE : writtenUrgency;
+                    repeatPriority = writtenPriority == Priority.PERIODIC ? Priority.NONE : writtenPriority;
                     recordVerifiedSnapshot(id);
                     pruneSnapshots(listing, id);
                     publishing = false;
                     scheduleSnapshot();
                 },
                 error -> {
-                    raiseUrgency(writtenUrgency);
+                    raisePriority(writtenPriority);
                     retrySnapshot(error);
                 });
     }
@@ -254,17 +254,17 @@ final class SnapshotPublisher {
     }
 
     private void scheduleSnapshot() {
-        Urgency dueUrgency = Collections.max(List.of(urgency, repeatUrgency));
-        if (publishing || dueUrgency == Urgency.NONE) {
+        Priority duePriority = Collections.max(List.of(priority, repeatPriority));
+        if (publishing || duePriority == Priority.NONE) {
             return;
         }
         if (timer != null) {
             timer.cancel();
         }
         long pauseMs = config.snapshotInterval().toMillis();
-        if (dueUrgency == Urgency.IMMEDIATE) {
+        if (duePriority == Priority.IMMEDIATE) {
             pauseMs = Math.min(pauseMs, 100 + 1000 * lastSizeBytes / IMMEDIATE_BYTES_PER_SECOND);
-        } else if (dueUrgency == Urgency.RETENTION) {
+        } else if (duePriority == Priority.RETENTION) {
             pauseMs = Math.min(pauseMs, 1000 + 1000 * lastSizeBytes / RETENTION_BYTES_PER_SECOND);
         }
         long elapsedNanos = clock.getMonotonicNanos() - lastPublishNanos;
@@ -272,11 +272,11 @@ final class SnapshotPublisher {
                 Math.max(0, TimeUnit.MILLISECONDS.toNanos(pauseMs) - elapsedNanos), this::publishSnapshot);
     }
 
-    private static Urgency classifyRecord(MetadataRecord record) {
+    private static Priority classifyRecord(MetadataRecord record) {
         return switch (record) {
             case MetadataRecord.ActionAudited audited ->
-                audited.action().denied() ? Urgency.PERIODIC : Urgency.RETENTION;
-            case MetadataRecord.ClusterTimeAdvanced _ -> Urgency.NONE;
+                audited.action().denied() ? Priority.PERIODIC : Priority.RETENTION;
+            case MetadataRecord.ClusterTimeAdvanced _ -> Priority.NONE;
             case MetadataRecord.ProducerIdsAllocated _,
                     MetadataRecord.UploadBegun _,
                     MetadataRecord.UploadAborted _,
@@ -290,16 +290,16 @@ final class SnapshotPublisher {
                     MetadataRecord.TailStreamRemoved _,
                     MetadataRecord.OffsetsReserved _,
                     MetadataRecord.CommittedLogsAdvanced _,
-                    MetadataRecord.DeletionsConfirmed _ -> Urgency.PERIODIC;
+                    MetadataRecord.DeletionsConfirmed _ -> Priority.PERIODIC;
             // A restore takes the replicas that may hold the tail from the snapshot.
             case MetadataRecord.LogStartAdvanced _,
                     MetadataRecord.HiddenRangesChanged _,
                     MetadataRecord.BrokerChanged _,
-                    MetadataRecord.PartitionChanged _ -> Urgency.RETENTION;
-            case MetadataRecord.TailStreamTrimmed _ -> Urgency.RETENTION;
+                    MetadataRecord.PartitionChanged _ -> Priority.RETENTION;
+            case MetadataRecord.TailStreamTrimmed _ -> Priority.RETENTION;
             case MetadataRecord.TailStreamChanged(TailStream stream) ->
-                stream.status() == TailStream.Status.OPEN ? Urgency.IMMEDIATE : Urgency.PERIODIC;
-            default -> Urgency.IMMEDIATE;
+                stream.status() == TailStream.Status.OPEN ? Priority.IMMEDIATE : Priority.PERIODIC;
+            default -> Priority.IMMEDIATE;
         };
     }
 }

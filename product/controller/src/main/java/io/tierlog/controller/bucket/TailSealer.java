@@ -168,8 +168,10 @@ final class TailSealer {
                                 .thenApply(TailObject::streamExtents),
                 // The decision ignores a seal that a trim has passed, and the next attempt then writes another.
                 extents -> host.proposeDecision(
-                        entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents),
-                        () -> startAttempt(streamId, sealing)),
+                        entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents), () -> {
+                            extents.forEach(this::reportReplacedRecords);
+                            startAttempt(streamId, sealing);
+                        }),
                 error -> {
                     if (object != null && sealing.evidence.recordFailure(error)) {
                         LOG.error(
@@ -181,6 +183,20 @@ final class TailSealer {
                     }
                     scheduleRetry(streamId, sealing, error);
                 });
+    }
+
+    /** An election that did not wait for this seal may have chosen a rolled-back log. */
+    private void reportReplacedRecords(TailExtent extent) {
+        long replacedOffset =
+                host.getImage().getCommittedLog(extent.partitionId()).findReplacedOffset(extent.end());
+        if (replacedOffset < extent.end().endOffset()) {
+            metrics.replacedTailCount().increment();
+            LOG.error(
+                    "The committed offsets {} to {} of partition={} are lost, and are used again: its replicas returned with old disks while the store was unavailable",
+                    replacedOffset,
+                    extent.end().endOffset() - 1,
+                    extent.partitionId());
+        }
     }
 
     private void scheduleRetry(long streamId, Sealing sealing, Throwable error) {

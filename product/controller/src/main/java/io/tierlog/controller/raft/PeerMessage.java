@@ -23,7 +23,7 @@ sealed interface PeerMessage {
 
     record Report(MemberReport report) implements PeerMessage {}
 
-    /** Asks the leader to add the sender's new peer id. This and the following requests are answered by {@link Done}. */
+    /** Requests that the leader add the sender's new peer id. This and the following requests are answered by {@link Done}. */
     record Join(int nodeId) implements PeerMessage {}
 
     record AddMember(int nodeId, Endpoint raftAddress) implements PeerMessage {}
@@ -32,7 +32,7 @@ sealed interface PeerMessage {
 
     record OverrideVoteGate() implements PeerMessage {}
 
-    /** Asks the leader to add a completed command about the controller {@code nodeId} to the audit log. */
+    /** Requests that the leader add a completed command about the controller {@code nodeId} to the audit log. */
     record RecordCommand(String operation, int nodeId, String oldValue, String newValue) implements PeerMessage {}
 
     record Done() implements PeerMessage {}

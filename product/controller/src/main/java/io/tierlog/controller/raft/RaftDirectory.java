@@ -15,7 +15,7 @@ import java.util.SortedMap;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** The files of one controller. Its peer id lives and dies with its log, so an empty log never votes under an old id. */
+/** The files of one controller. Its peer id is created and deleted with its log, so an empty log never votes under an old id. */
 final class RaftDirectory {
     private static final BlobFormat IDENTITY_FORMAT = new BlobFormat("controller identity", 0x544C4349, 1);
 

@@ -65,7 +65,7 @@ final class RatisMember implements AutoCloseable {
     /** Whether a failure of the server stops the node; false while it starts or is being closed. */
     private volatile boolean running;
 
-    /** Starts the server with a closed gate, and applies the entries that it knows to be committed. */
+    /** Starts the server with a closed gate, and applies the entries up to its commit index. */
     RatisMember(
             NodeEnvironment environment,
             RaftConfig config,

@@ -75,7 +75,7 @@ public final class ClusterRestorer {
     }
 
     /** Returns what a restore would find now. It only reads, so the cluster may be running. */
-    public static RestoreReport rehearseRestore(ObjectStore store, @Nullable UUID clusterId)
+    public static RestoreReport previewRestore(ObjectStore store, @Nullable UUID clusterId)
             throws IOException, InterruptedException {
         MetadataBucket bucket = new MetadataBucket(store);
         UUID selectedId = selectCluster(bucket, clusterId);

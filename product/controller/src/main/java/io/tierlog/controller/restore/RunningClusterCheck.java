@@ -23,7 +23,7 @@ final class RunningClusterCheck {
 
     private RunningClusterCheck() {}
 
-    /** Asks the configured controllers. That finds those which have no quorum or cannot reach the store. */
+    /** Queries the configured controllers. That finds those which have no quorum or cannot reach the store. */
     static void requireStoppedControllers(NodeConfig config, UUID clusterId) throws IOException {
         try (SystemEnvironment system = SystemEnvironment.create(NodeSecurity.load(config.security()))) {
             for (MemberReport report : new QuorumClient(

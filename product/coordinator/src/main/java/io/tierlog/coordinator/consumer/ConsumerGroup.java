@@ -95,6 +95,10 @@ public final class ConsumerGroup implements Membership {
         ConsumerMember member =
                 joining ? joinGroup(origin, request) : requireCurrentMember(request, reportedPartitions);
         boolean changed = updateMember(member, request) || joining;
+        if (member.isUnresponsive() && member.epoch < targets.getAssignmentEpoch()) {
+            // The targets may have been computed without it.
+            targets.raiseGroupEpoch();
+        }
         member.session.renewSession();
         targets.updateTargets(origin);
         if (joining) {
@@ -369,11 +373,32 @@ public final class ConsumerGroup implements Membership {
 
     private ConsumerMember addMember(MemberIdentity identity, SubscriptionIndex.Entry entry) {
         ConsumerMember member = new ConsumerMember(
-                config, deadlines, recordWriter, groupId, identity, entry, this::removeMemberAndRebalance);
+                config,
+                deadlines,
+                recordWriter,
+                groupId,
+                identity,
+                entry,
+                this::handleIdleMember,
+                expired -> removeMemberAndRebalance(expired, "it exceeded its rebalance timeout"));
         members.addMember(member);
         subscriptions.retainEntry(entry);
         budget.addMemberBytes(MEMBER_BYTES);
         return member;
+    }
+
+    /** As in a classic group, a rebalance waits for a member for at most that member's rebalance timeout. */
+    private void handleIdleMember(ConsumerMember member) {
+        if (member.session.isExpired()) {
+            removeMemberAndRebalance(member, "its session expired");
+        } else if (member.isUnresponsive()
+                && member.epoch < targets.getGroupEpoch()
+                && member.session.getIdleMs() >= member.rebalanceTimeoutMs) {
+            removeMemberAndRebalance(
+                    member, "the group rebalances, and it sent no heartbeat within its rebalance timeout");
+        } else if (member.isUnresponsive() && !member.target.stream().allMatch(reconciler::isHeld)) {
+            targets.raiseGroupEpoch();
+        }
     }
 
     private void removeMemberAndRebalance(ConsumerMember member, String reason) {

@@ -12,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.jspecify.annotations.Nullable;
@@ -51,18 +50,13 @@ final class ConsumerMember {
             String groupId,
             MemberIdentity identity,
             SubscriptionIndex.Entry subscriptionEntry,
-            BiConsumer<ConsumerMember, String> expiryHandler) {
+            Consumer<ConsumerMember> idleHandler,
+            Consumer<ConsumerMember> revocationTimeoutHandler) {
         this.identity = identity;
         this.subscriptionEntry = subscriptionEntry;
         this.session = new MemberSession(
-                config,
-                deadlines,
-                recordWriter,
-                groupId,
-                identity.memberId(),
-                () -> expiryHandler.accept(this, "its session expired"));
-        this.revocation =
-                deadlines.createDeadline(() -> expiryHandler.accept(this, "it exceeded its rebalance timeout"));
+                config, deadlines, recordWriter, groupId, identity.memberId(), () -> idleHandler.accept(this));
+        this.revocation = deadlines.createDeadline(() -> revocationTimeoutHandler.accept(this));
     }
 
     String getMemberId() {
@@ -72,6 +66,11 @@ final class ConsumerMember {
     /** Returns whether this static member has left, and keeps its partitions for its successor until its session expires. */
     boolean hasDeparted() {
         return epoch == ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH;
+    }
+
+    /** Returns whether this member has missed several heartbeats. A static member may do so until its session expires. */
+    boolean isUnresponsive() {
+        return session.isUnresponsive() && identity.instanceId() == null;
     }
 
     boolean isReconciled(int assignmentEpoch) {

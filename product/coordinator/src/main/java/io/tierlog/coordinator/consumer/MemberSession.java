@@ -14,27 +14,45 @@ import java.util.function.Consumer;
 final class MemberSession {
     private static final int HEARTBEATS_PER_STEP = 3;
 
+    /** A member on a slow link misses fewer heartbeats. */
+    private static final int UNRESPONSIVE_HEARTBEAT_COUNT = 9;
+
     private final GroupConfig config;
     private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final String memberId;
-    private final Runnable expiryHandler;
+    private final Runnable stepHandler;
     private final Deadline stepDeadline;
     private long idleMs;
 
+    /** {@code stepHandler} runs after each step without a heartbeat, and must cancel a session that {@link #isExpired}. */
     MemberSession(
             GroupConfig config,
             Deadlines deadlines,
             Consumer<GroupRecord> recordWriter,
             String groupId,
             String memberId,
-            Runnable expiryHandler) {
+            Runnable stepHandler) {
         this.config = config;
         this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.memberId = memberId;
-        this.expiryHandler = expiryHandler;
+        this.stepHandler = stepHandler;
         this.stepDeadline = deadlines.createDeadline(this::completeStep);
+    }
+
+    /** Returns the time without a heartbeat, in whole steps. */
+    long getIdleMs() {
+        return idleMs;
+    }
+
+    boolean isUnresponsive() {
+        return idleMs
+                >= UNRESPONSIVE_HEARTBEAT_COUNT * config.heartbeatInterval().toMillis();
+    }
+
+    boolean isExpired() {
+        return getRemainingMs() == 0;
     }
 
     void renewSession() {
@@ -71,12 +89,11 @@ final class MemberSession {
 
     private void completeStep() {
         idleMs += getStepMs();
-        if (getRemainingMs() == 0) {
-            expiryHandler.run();
-        } else {
+        if (!isExpired()) {
             writeIdleTime();
             startStep();
         }
+        stepHandler.run();
     }
 
     private long getStepMs() {

@@ -88,6 +88,10 @@ final class Reconciler {
         departed.assigned.clear();
     }
 
+    boolean isHeld(PartitionId partitionId) {
+        return heldPartitions.contains(partitionId);
+    }
+
     void releasePartitions(ConsumerMember member) {
         member.assigned.keySet().forEach(heldPartitions::remove);
         member.revoking.keySet().forEach(heldPartitions::remove);

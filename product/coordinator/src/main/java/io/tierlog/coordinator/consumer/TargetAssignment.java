@@ -9,15 +9,19 @@ import io.tierlog.coordinator.membership.MemberIndex;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.metadata.MetadataImage;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The epochs and the target assignment of one {@link ConsumerGroup}. A change of the members, their subscriptions or the
@@ -125,27 +129,60 @@ final class TargetAssignment {
         setPartitionCounts(new TreeMap<>());
     }
 
+    /**
+     * The target of an unresponsive member has no free partition. Otherwise a partition could pass from one failed member
+     * to the next, and wait for each session.
+     */
     private void computeTargets() {
-        List<ConsumerMember> orderedMembers = List.copyOf(members.getAll());
-        List<NavigableSet<PartitionId>> targets = subscriptions
+        assignmentEpoch = groupEpoch;
+        writeGroup();
+        List<ConsumerMember> responsiveMembers = new ArrayList<>();
+        Set<PartitionId> withheldPartitions = new HashSet<>();
+        for (ConsumerMember member : members.getAll()) {
+            if (member.isUnresponsive()) {
+                setTarget(
+                        member,
+                        member.target.stream()
+                                .filter(reconciler::isHeld)
+                                .collect(Collectors.toCollection(TreeSet::new)));
+                withheldPartitions.addAll(member.target);
+            } else {
+                responsiveMembers.add(member);
+            }
+        }
+        List<NavigableSet<PartitionId>> targets = runAssignor(responsiveMembers);
+        for (int index = 0; index < targets.size(); index++) {
+            targets.get(index).removeIf(withheldPartitions::contains);
+            setTarget(responsiveMembers.get(index), targets.get(index));
+        }
+    }
+
+    private List<NavigableSet<PartitionId>> runAssignor(List<ConsumerMember> subscribers) {
+        SortedMap<UUID, Integer> subscribedCounts = new TreeMap<>(partitionCounts);
+        subscribedCounts
+                .keySet()
+                .retainAll(subscribers.stream()
+                        .map(member -> member.subscriptionEntry)
+                        .distinct()
+                        .flatMap(entry -> entry.topicIds.stream())
+                        .collect(Collectors.toSet()));
+        return subscriptions
                 .selectAssignor()
                 .assignPartitions(
-                        partitionCounts,
-                        orderedMembers.stream()
+                        subscribedCounts,
+                        subscribers.stream()
                                 .map(member ->
                                         new Assignor.Subscriber(member.subscriptionEntry.topicIds, member.target))
                                 .toList());
-        assignmentEpoch = groupEpoch;
-        writeGroup();
-        for (int index = 0; index < targets.size(); index++) {
-            ConsumerMember member = orderedMembers.get(index);
-            if (!member.target.equals(targets.get(index))) {
-                member.target = targets.get(index);
-                if (member.hasDeparted()) {
-                    reconciler.trimToTarget(member);
-                }
-                recordWriter.accept(member.createRecord(groupId));
+    }
+
+    private void setTarget(ConsumerMember member, NavigableSet<PartitionId> target) {
+        if (!member.target.equals(target)) {
+            member.target = target;
+            if (member.hasDeparted()) {
+                reconciler.trimToTarget(member);
             }
+            recordWriter.accept(member.createRecord(groupId));
         }
     }
 

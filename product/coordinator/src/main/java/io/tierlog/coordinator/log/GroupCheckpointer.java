@@ -54,6 +54,14 @@ public final class GroupCheckpointer {
         this.dueNanos = clock.getMonotonicNanos() + policy.maxInterval().toNanos();
     }
 
+    /** Records the last loaded checkpoint, which began at {@code startOffset}, if its coordinator failed before it did. */
+    public void resumeCheckpoint(long startOffset) {
+        RemoteLog remoteLog = channel.getRemoteLog();
+        if (startOffset > remoteLog.getObsoleteEndOffset() && startOffset >= findGapEndOffset(remoteLog)) {
+            channel.supersedeRecords(startOffset);
+        }
+    }
+
     /** Starts a checkpoint if one is due. Only a write triggers this, so an idle partition stays fully uploaded. */
     public void onEntryCommitted() {
         if (!active && (writer.getWrittenBytes() >= dueWrittenBytes || clock.getMonotonicNanos() - dueNanos >= 0)) {
@@ -65,9 +73,7 @@ public final class GroupCheckpointer {
     /** Deletes the records before the last uploaded checkpoint. After a failure, the next call tries again. */
     public void deleteObsoleteRecords() {
         RemoteLog remoteLog = channel.getRemoteLog();
-        // Part of a checkpoint before a gap may never be uploaded.
-        long gapEndOffset =
-                remoteLog.gaps().isEmpty() ? 0 : remoteLog.gaps().getLast().endOffset();
+        long gapEndOffset = findGapEndOffset(remoteLog);
         awaitingUpload.removeIf(checkpoint ->
                 checkpoint.startOffset() < gapEndOffset || checkpoint.startOffset() <= remoteLog.logStartOffset());
         long deletableOffset = awaitingUpload.stream()
@@ -81,10 +87,18 @@ public final class GroupCheckpointer {
         }
     }
 
+    /** Part of a checkpoint that starts below the result may be lost, or may never be uploaded. */
+    private static long findGapEndOffset(RemoteLog remoteLog) {
+        return remoteLog.gaps().isEmpty() ? 0 : remoteLog.gaps().getLast().endOffset();
+    }
+
     private void writeGroups(Iterator<IntSupplier> stateWriters, long startOffset, long startBytes) {
         int valueCount = 0;
         while (stateWriters.hasNext() && valueCount < policy.valuesPerEntry()) {
             valueCount += 1 + stateWriters.next().getAsInt();
+        }
+        if (!stateWriters.hasNext()) {
+            writer.writeRecord(new GroupRecord.CheckpointCompleted(startOffset));
         }
         writer.awaitCommit(() -> {
             if (stateWriters.hasNext()) {

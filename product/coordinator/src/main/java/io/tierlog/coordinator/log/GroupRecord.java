@@ -23,6 +23,9 @@ public sealed interface GroupRecord {
     /** A change of the offsets of open transactions. */
     sealed interface StagingRecord extends GroupRecord {}
 
+    /** A statement about the log itself. */
+    sealed interface LogRecord extends GroupRecord {}
+
     /** A change of the members or the committed offsets of a group. */
     sealed interface GroupChange extends GroupRecord {
         String groupId();
@@ -126,4 +129,7 @@ public sealed interface GroupRecord {
             implements StagingRecord {}
 
     record StagedOffsetsRemoved(long producerId) implements StagingRecord {}
+
+    /** The records from {@code startOffset} to this one hold the whole state. */
+    record CheckpointCompleted(long startOffset) implements LogRecord {}
 }

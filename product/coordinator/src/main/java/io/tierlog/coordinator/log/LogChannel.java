@@ -6,6 +6,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteLog;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,11 +18,14 @@ import org.apache.kafka.common.protocol.Errors;
  * After that, no callback runs. Owned by the shard.
  */
 public final class LogChannel {
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
     private final OffsetsLog log;
     private final OffsetsLog.Leadership leadership;
     private final EventLoop loop;
     private final Supplier<MetadataImage> imageSupplier;
     private final Consumer<Throwable> failureHandler;
+    private long requestedSupersededOffset;
     private boolean closed;
 
     /** Creates the channel; {@code failureHandler} must close it. */
@@ -87,9 +91,19 @@ public final class LogChannel {
         awaitResult(log.readBatches(leadership, offset), onRead);
     }
 
-    /** The outcome is ignored, because the next checkpoint supersedes the same records. */
+    /** Repeats the request until it succeeds, because full disks prevent the next checkpoint. */
     void supersedeRecords(long offset) {
-        log.supersedeRecords(leadership, offset);
+        requestedSupersededOffset = offset;
+        loop.handleCompletion(
+                log.supersedeRecords(leadership, offset),
+                _ -> {},
+                _ -> loop.schedule(
+                        RETRY_INTERVAL,
+                        () -> runTask(() -> {
+                            if (offset == requestedSupersededOffset) {
+                                supersedeRecords(offset);
+                            }
+                        })));
     }
 
     /** Runs {@code onFinished} whatever the outcome. A failure leaves the channel open. */

@@ -33,10 +33,6 @@ public record GroupConfig(
     /** Limits group ids, member ids, instance ids, rack ids and protocol types. */
     public static final int MAX_ID_LENGTH = 1024;
 
-    public static GroupConfig createDefault() {
-        return createDefault(Duration.ofDays(400));
-    }
-
     public static GroupConfig createDefault(Duration offsetRetention) {
         return new GroupConfig(
                 Duration.ofMillis(500),

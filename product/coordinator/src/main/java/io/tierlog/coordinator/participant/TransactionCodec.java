@@ -40,10 +40,7 @@ public final class TransactionCodec {
         return switch (type) {
             case 1 ->
                 new TransactionRequest.Enlist(
-                        target,
-                        IdCodec.readPartitionId(input),
-                        readProducer(input),
-                        new TransactionalWrite(readString(input), input.readBoolean()));
+                        target, IdCodec.readPartitionId(input), readProducer(input), readWrite(input));
             case 2 ->
                 new TransactionRequest.Resolve(
                         target,
@@ -79,6 +76,14 @@ public final class TransactionCodec {
                 ? CompletableFuture.failedFuture(new RequestException(error, readString(input)))
                 : CompletableFuture.completedFuture(new TransactionRequest.Response(
                         readString(input), input.readLong(), input.readBoolean() ? readOutcome(input) : null));
+    }
+
+    private static TransactionalWrite readWrite(ByteBuf input) throws CorruptDataException {
+        try {
+            return new TransactionalWrite(readString(input), input.readBoolean());
+        } catch (RequestException e) {
+            throw new CorruptDataException("A transaction request is invalid: " + e.getMessage());
+        }
     }
 
     private static void writeOutcome(ByteBuf output, Outcome outcome) {

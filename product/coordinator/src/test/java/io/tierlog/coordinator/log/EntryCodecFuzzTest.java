@@ -3,6 +3,8 @@ package io.tierlog.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.participant.Outcome;
+import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.simulatedio.Mutations;
 import java.io.IOException;
@@ -22,7 +24,29 @@ class EntryCodecFuzzTest {
     private static final PartitionId PARTITION = new PartitionId(new UUID(1, 2), 3);
     private static final GroupRecord.MemberIdentity MEMBER =
             new GroupRecord.MemberIdentity("member", "instance", "client", "/127.0.0.1");
+    private static final ProducerIdentity PRODUCER = new ProducerIdentity(7, (short) 1);
+    private static final List<GroupRecord.Participant> PARTICIPANTS =
+            List.of(new GroupRecord.Participant(PARTITION, 0));
     private static final List<GroupRecord> RECORDS = List.of(
+            new GroupRecord.TransactionChanged(
+                    "billing",
+                    PRODUCER,
+                    PRODUCER,
+                    5,
+                    60_000,
+                    1,
+                    2,
+                    0,
+                    true,
+                    PARTICIPANTS,
+                    List.of(new GroupRecord.TransactionDecision(
+                            new Outcome(PRODUCER, 4, true, true, false), List.of(PARTITION)))),
+            new GroupRecord.ParticipantsAdded("billing", PARTICIPANTS, false),
+            new GroupRecord.TransactionalIdExpired("billing"),
+            new GroupRecord.OffsetsStaged(
+                    "group", PRODUCER, 0, List.of(new GroupRecord.CommittedOffset(PARTITION, 7, 1, ""))),
+            new GroupRecord.StagedOffsetsRemoved(7),
+            new GroupRecord.CheckpointCompleted(9),
             new GroupRecord.OffsetsCommitted(
                     "group", 5, List.of(new GroupRecord.CommittedOffset(PARTITION, 7, 1, "metadata"))),
             new GroupRecord.OffsetsDeleted("group", List.of(PARTITION)),

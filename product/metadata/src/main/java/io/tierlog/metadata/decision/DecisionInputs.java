@@ -8,8 +8,8 @@ import java.util.random.RandomGenerator;
 /**
  * What decisions need besides the image.
  *
- * @param hasRecentHeartbeat tests a broker id; false for a broker that is disconnected, or that this controller leader
- *     has not heard from. It affects availability, never whether a leader holds the committed records
+ * @param hasRecentHeartbeat tests a broker id; false for a broker that is disconnected, or that has sent no heartbeat
+ *     to this controller leader. It affects availability, never whether a leader holds the committed records
  * @param cannotReach tests whether the first broker reports that the second one's replication port does not answer. It too
  *     affects only availability
  * @param currentTimeMs the cluster time that a tick would set now; the image's is only that of the last tick

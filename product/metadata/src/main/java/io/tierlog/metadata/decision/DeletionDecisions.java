@@ -107,7 +107,7 @@ final class DeletionDecisions {
                 request.partitionId(), request.logStartOffset(), List.copyOf(ranges)));
     }
 
-    /** Remembers the limits of {@code topic} if {@code newConfig} lowers one, and forgets them once it has them again. */
+    /** Stores the limits of {@code topic} if {@code newConfig} lowers one, and removes them once it has them again. */
     void recordRetentionChange(Topic topic, TopicConfig newConfig) {
         RetentionLimits oldLimits = RetentionLimits.fromConfig(topic.config());
         RetentionLimits newLimits = RetentionLimits.fromConfig(newConfig);

@@ -215,12 +215,7 @@ final class Elections {
     }
 
     private void electFromReports(PartitionChange change) {
-        // Every disk may be rolled back, and only the bucket then shows what was acknowledged.
-        if (entry.getImage()
-                        .hasRemoteAcknowledgements(
-                                entry.requireTopic(change.getPartitionId().topicId()))
-                && (entry.listReports(change.getPartitionId()).isEmpty()
-                        || !new TailDecisions(entry).abandonStreams(change.getPartitionId()))) {
+        if (entry.listReports(change.getPartitionId()).isEmpty() || !requestSealedTail(change)) {
             return;
         }
         List<ReportLog> reports = new ArrayList<>();
@@ -259,6 +254,18 @@ final class Elections {
         } else {
             change.electLeader(winner.brokerId());
         }
+    }
+
+    /**
+     * Requests the seals that an election from reports needs, and returns whether it may proceed. Every disk may be rolled back,
+     * and the bucket then shows the commits that the metadata lacks.
+     */
+    private boolean requestSealedTail(PartitionChange change) {
+        PartitionId partitionId = change.getPartitionId();
+        TailDecisions tail = new TailDecisions(entry);
+        boolean requiresStore = change.getState().restoreReportCount() > 0
+                || entry.getImage().hasRemoteAcknowledgements(entry.requireTopic(partitionId.topicId()));
+        return requiresStore ? tail.abandonStreams(partitionId) : tail.abandonEndedStreams(partitionId);
     }
 
     /** Returns whether the best log of a restored assignment is deleted, or is behind the log of an unassigned broker. */

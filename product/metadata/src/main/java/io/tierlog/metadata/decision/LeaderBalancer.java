@@ -26,7 +26,7 @@ final class LeaderBalancer {
      */
     private static final int PREFERRED_LEADER_STEP_COUNT = 100;
 
-    /** A broker gives up a partition if it leads more than this multiple of the reference load. */
+    /** A broker transfers a leadership if it leads more than this multiple of the reference load. */
     private static final double OVERLOAD_RATIO = 1.3;
 
     /** A partition returns to its preferred leader if that one then leads at most this multiple of the reference load. */

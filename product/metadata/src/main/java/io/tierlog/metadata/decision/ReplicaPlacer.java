@@ -122,7 +122,7 @@ final class ReplicaPlacer {
     }
 
     private int placeLeader() {
-        int leader = findCheapestBroker(List.of(), index -> new int[] {
+        int leader = findLowestCostBroker(List.of(), index -> new int[] {
             topicLoad.leaderCounts[index], clusterLoad.leaderCounts[index], clusterLoad.replicaCounts[index]
         });
         topicLoad.addLeader(leader);
@@ -136,7 +136,7 @@ final class ReplicaPlacer {
         double maxReplicaCount =
                 MAX_MEMBER_LOAD_RATIO * IntStream.of(clusterLoad.replicaCounts).sum() / usableBrokerCount
                         + ReplicaGroups.GROUP_SIZE;
-        int follower = findCheapestBroker(members, index -> new int[] {
+        int follower = findLowestCostBroker(members, index -> new int[] {
             countRackMembers(members, index),
             group.contains(index) && clusterLoad.replicaCounts[index] < maxReplicaCount ? 0 : 1,
             getExcessDistance(members, index),
@@ -149,7 +149,7 @@ final class ReplicaPlacer {
     }
 
     /** Returns the ring index with the lexicographically lowest costs; an inactive broker only if no other is left. */
-    private int findCheapestBroker(List<Integer> excludedIndexes, IntFunction<int[]> computeCosts) {
+    private int findLowestCostBroker(List<Integer> excludedIndexes, IntFunction<int[]> computeCosts) {
         int bestIndex = -1;
         int[] bestCosts = {};
         for (int index = 0; index < ring.size(); index++) {

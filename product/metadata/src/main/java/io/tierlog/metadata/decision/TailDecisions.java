@@ -12,11 +12,15 @@ import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.TailStream.Status;
 import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The life cycle of the streams of tail objects. */
 public final class TailDecisions {
+    /** How long an election that does not depend on the store waits for a seal. */
+    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(3);
+
     private final PendingEntry entry;
 
     TailDecisions(PendingEntry entry) {
@@ -42,6 +46,25 @@ public final class TailDecisions {
         List<TailStream> streams = entry.getImage().tail().listUnsealedStreams(partitionId);
         streams.stream().filter(TailStream::isWritable).forEach(stream -> changeStatus(stream, Status.ABANDONED));
         return streams.isEmpty();
+    }
+
+    /**
+     * Like {@link #abandonStreams}, but only for the brokers that have ended or are fenced. A stream counts as sealed after {@link
+     * #SEAL_TIMEOUT}, so that a store outage does not block the caller.
+     */
+    boolean abandonEndedStreams(PartitionId partitionId) {
+        boolean isComplete = true;
+        for (TailStream stream : entry.getImage().tail().listUnsealedStreams(partitionId)) {
+            if (isRunning(stream.brokerId(), stream.brokerEpoch())) {
+                continue;
+            }
+            if (stream.isWritable()) {
+                changeStatus(stream, Status.ABANDONED);
+            }
+            isComplete &= !stream.isWritable()
+                    && entry.getImage().clusterTimeMs() - stream.statusTimeMs() >= SEAL_TIMEOUT.toMillis();
+        }
+        return isComplete;
     }
 
     /** Records the seal at {@code sequence}, unless a trim has passed it: that key was then absent because it had been deleted. */

@@ -23,29 +23,4 @@ public record BrokerStart(
         @Nullable String rack,
         int shardCount,
         boolean allReplicasDamaged,
-        long heapBytes) {
-    /** Creates the start of a broker without an external listener, whose heap is unknown. */
-    public BrokerStart(
-            @Nullable UUID clusterId,
-            int brokerId,
-            UUID startId,
-            UUID directoryId,
-            Endpoint clientAddress,
-            Endpoint replicationAddress,
-            @Nullable String rack,
-            int shardCount,
-            boolean allReplicasDamaged) {
-        this(
-                clusterId,
-                brokerId,
-                startId,
-                directoryId,
-                clientAddress,
-                null,
-                replicationAddress,
-                rack,
-                shardCount,
-                allReplicasDamaged,
-                0);
-    }
-}
+        long heapBytes) {}

@@ -199,10 +199,12 @@ class ElectionTest {
                         cluster.createId(),
                         start.directoryId(),
                         start.clientAddress(),
+                        null,
                         start.clientAddress(),
                         null,
                         1,
-                        false)));
+                        false,
+                        0)));
     }
 
     @Test

@@ -46,7 +46,7 @@ class LeaderBalancerTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {20e6, 50e6, 200e6})
-    void relievesTheLeaderOfAHotPartitionUntilItsRateFalls(double hotRate) {
+    void reducesTheLoadOfTheLeaderOfAHotPartitionUntilItsRateFalls(double hotRate) {
         PartitionId hotPartition = createPartitions(2e6);
         rates.put(hotPartition, hotRate);
 

@@ -110,11 +110,12 @@ class RemoteChainTest {
         cluster.advanceLogStart(partition, 10, -1);
         long index = cluster.image.position().index();
         DeletionQueue queue = cluster.image.deletionQueue();
-        assertThat(queue.getDueDeletions(1499, 500, 0, index, 10)).isEmpty();
-        assertThat(queue.getDueDeletions(1500, 500, 0, index - 1, 10)).isEmpty();
-        assertThat(queue.withEnabled(false).getDueDeletions(1500, 500, 0, index, 10))
+        assertThat(queue.getDueDeletions(1499, 500, 0, index, 10, _ -> false)).isEmpty();
+        assertThat(queue.getDueDeletions(1500, 500, 0, index - 1, 10, _ -> false))
                 .isEmpty();
-        assertThat(queue.getDueDeletions(1500, 500, 0, index, 10)).hasSize(1);
+        assertThat(queue.withEnabled(false).getDueDeletions(1500, 500, 0, index, 10, _ -> false))
+                .isEmpty();
+        assertThat(queue.getDueDeletions(1500, 500, 0, index, 10, _ -> false)).hasSize(1);
     }
 
     @Test

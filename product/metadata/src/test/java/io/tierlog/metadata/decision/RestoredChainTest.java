@@ -94,7 +94,9 @@ class RestoredChainTest {
         cluster.sendRequest(new ControllerRequest.EnableDeletion());
 
         // The index is that of a first snapshot of the new generation, which is below those of the old one.
-        assertThat(cluster.image.deletionQueue().getDueDeletions(cluster.image.clusterTimeMs(), 0, 0, 0, 10))
+        assertThat(cluster.image
+                        .deletionQueue()
+                        .getDueDeletions(cluster.image.clusterTimeMs(), 0, 0, 0, 10, _ -> false))
                 .extracting(PendingDeletion::target)
                 .containsExactly(new PendingDeletion.SingleObject(expired.toUpload()));
     }

@@ -149,13 +149,13 @@ class SurvivingCopiesTest {
         cluster.eraseBrokers(1, 2);
         cluster.restartBrokers(3, 4, 5, 6);
 
-        PartitionId doubtfulPartition = addPartition(partition.topicId());
+        PartitionId unprovenPartition = addPartition(partition.topicId());
 
-        assertThat(cluster.getRemoteLog(doubtfulPartition).gaps())
+        assertThat(cluster.getRemoteLog(unprovenPartition).gaps())
                 .containsExactly(new OffsetRange(0, PartitionState.OFFSET_CEILING_DISTANCE));
-        assertThat(cluster.getState(doubtfulPartition).hasWritableLeader()).isFalse();
+        assertThat(cluster.getState(unprovenPartition).hasWritableLeader()).isFalse();
         cluster.runOperation(entry -> entry.confirmSnapshot(Long.MAX_VALUE));
-        assertThat(cluster.getState(doubtfulPartition).hasWritableLeader()).isTrue();
+        assertThat(cluster.getState(unprovenPartition).hasWritableLeader()).isTrue();
         assertThat(cluster.getRemoteLog(
                                 addPartition(cluster.createTopic("new", 1, 3).topicId()))
                         .gaps())

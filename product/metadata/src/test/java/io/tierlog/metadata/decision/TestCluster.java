@@ -107,7 +107,8 @@ final class TestCluster {
 
     BrokerStart createStart(int brokerId, UUID directoryId, String rack, boolean damaged) {
         Endpoint address = new Endpoint("127.0.0.1", 9091 + brokerId);
-        return new BrokerStart(CLUSTER_ID, brokerId, createId(), directoryId, address, address, rack, 1, damaged);
+        return new BrokerStart(
+                CLUSTER_ID, brokerId, createId(), directoryId, address, null, address, rack, 1, damaged, 0);
     }
 
     long registerBroker(BrokerStart start) {
@@ -245,7 +246,8 @@ final class TestCluster {
     }
 
     List<PendingDeletion> getDueDeletions() {
-        return image.deletionQueue().getDueDeletions(image.clusterTimeMs(), 0, 0, Long.MAX_VALUE, Integer.MAX_VALUE);
+        return image.deletionQueue()
+                .getDueDeletions(image.clusterTimeMs(), 0, 0, Long.MAX_VALUE, Integer.MAX_VALUE, _ -> false);
     }
 
     void confirmDeletions(List<PendingDeletion> deletions) {

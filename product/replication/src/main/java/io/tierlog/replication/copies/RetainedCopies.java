@@ -7,6 +7,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.SegmentReader;
+import io.tierlog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ public final class RetainedCopies {
     public RetainedCopies(Disk disk, Worker worker, Path dataDirectory) {
         this.disk = disk;
         this.worker = worker;
-        this.directory = dataDirectory.resolve("retained");
+        this.directory = dataDirectory.resolve(StorageConfig.RETAINED_DIRECTORY_NAME);
     }
 
     /** Returns the files of a partition in the order of their start offsets; their offsets may overlap. Blocking. */

@@ -25,7 +25,7 @@ final class LeaderRequests {
         this.isrShrinkCount = metrics.createCounter(
                 "isr_shrinks_total", "Proposals to remove a slow or disconnected follower from an ISR");
         this.resignationCount = metrics.createCounter(
-                "leader_resignations_total", "Requests to give up a partition that could not commit");
+                "leader_resignations_total", "Requests to resign the leadership of a partition that could not commit");
     }
 
     void onTick() {

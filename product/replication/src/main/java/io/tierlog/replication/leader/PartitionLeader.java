@@ -178,12 +178,7 @@ public final class PartitionLeader implements Leadership {
         log.appendAsLeader(batch);
         pacing.countAppend();
         pacing.getCommitTimer().recordAppend(log.getPartitionId(), log.getEndOffset());
-        for (FollowerProgress follower : commitState.getFollowers()) {
-            FollowerLink link = follower.getLink();
-            if (link != null) {
-                link.offerEntries();
-            }
-        }
+        forEachLink(FollowerLink::offerEntries);
         if (commitState.mayBeFullyUploaded()) {
             proposeChanges();
         }
@@ -192,21 +187,11 @@ public final class PartitionLeader implements Leadership {
 
     /** Offers a block of this epoch's batches to the followers. */
     public void offerBlock(SharedBlock block) {
-        for (FollowerProgress follower : commitState.getFollowers()) {
-            FollowerLink link = follower.getLink();
-            if (link != null) {
-                link.offerBlock(block);
-            }
-        }
+        forEachLink(link -> link.offerBlock(block));
     }
 
     public void onSynced() {
-        for (FollowerProgress follower : commitState.getFollowers()) {
-            FollowerLink link = follower.getLink();
-            if (link != null) {
-                link.onLeaderSynced();
-            }
-        }
+        forEachLink(FollowerLink::onLeaderSynced);
         advanceHighWatermark();
     }
 
@@ -214,9 +199,7 @@ public final class PartitionLeader implements Leadership {
     public CompletableFuture<Void> confirmLeadership() {
         Confirmation confirmation = new Confirmation(probes.allocateProbe(), new CompletableFuture<>());
         confirmations.add(confirmation);
-        for (FollowerProgress follower : commitState.getFollowers()) {
-            requestProbe(follower);
-        }
+        forEachLink(FollowerLink::requestProbe);
         requestTick();
         completeConfirmations();
         return confirmation.result();
@@ -269,16 +252,11 @@ public final class PartitionLeader implements Leadership {
 
     public void stopLeading() {
         stopped = true;
-        for (FollowerProgress follower : commitState.getFollowers()) {
-            FollowerLink link = follower.getLink();
-            if (link != null) {
-                link.endSubscription(false);
-            }
-        }
+        forEachLink(link -> link.endSubscription(false));
         failConfirmations(Errors.NOT_LEADER_OR_FOLLOWER, "The leadership has ended");
     }
 
-    /** Asks the controller to reserve the offsets below {@code endOffset}. */
+    /** Requests a reservation of the offsets below {@code endOffset}. */
     public void reserveOffsets(long endOffset) {
         requests.reserveOffsets(log.getPartitionId(), leaderEpoch, endOffset);
     }
@@ -383,12 +361,7 @@ public final class PartitionLeader implements Leadership {
         log.advanceHighWatermark(offset);
         pacing.getCommitTimer().recordCommit(log.getPartitionId(), offset);
 
-        for (FollowerProgress follower : commitState.getFollowers()) {
-            FollowerLink link = follower.getLink();
-            if (link != null) {
-                link.offerHighWatermark();
-            }
-        }
+        forEachLink(FollowerLink::offerHighWatermark);
         commitListener.run();
         completeConfirmations();
     }
@@ -488,6 +461,15 @@ public final class PartitionLeader implements Leadership {
     private void sendProposal(ControllerRequest.AlterPartition proposal) {
         proposalInFlight = true;
         requests.sendProposal(proposal, () -> proposalInFlight = false);
+    }
+
+    private void forEachLink(Consumer<FollowerLink> action) {
+        for (FollowerProgress follower : commitState.getFollowers()) {
+            FollowerLink link = follower.getLink();
+            if (link != null) {
+                action.accept(link);
+            }
+        }
     }
 
     private void requestProbe(FollowerProgress follower) {

@@ -130,7 +130,7 @@ public final class HttpServer {
         readinessCheck = check;
     }
 
-    /** Sets who may log in to a node that authenticates. Until then, nobody may. */
+    /** Sets who may log in to a node that authenticates. Until then, every login is refused. */
     public void setAuthorizer(Authorizer newAuthorizer) {
         authorizer = newAuthorizer;
     }

@@ -15,7 +15,7 @@ import javax.net.ssl.SSLException;
 /**
  * One version of a node's certificate, and the TLS contexts that use it. Thread-safe.
  *
- * @param publicContext for the client port; it asks for a client certificate if there is a client CA
+ * @param publicContext for the client port; it requests a client certificate if there is a client CA
  * @param acceptContext for the other ports
  * @param connectContext for connections to other nodes. It accepts every certificate, because the peer then proves with
  *     the cluster secret that this certificate is its own.

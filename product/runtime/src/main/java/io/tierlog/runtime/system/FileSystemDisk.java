@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class FileSystemDisk implements Disk {
     private static final OpenOption DIRECT = loadDirectOption();
 
-    /** Looking up a directory's file store parses the mount table. Its sizes are read anew in each call. */
+    /** Looking up a directory's file store parses the mount table. Its sizes are read again in each call. */
     private final Map<Path, FileStore> fileStores = new ConcurrentHashMap<>();
 
     /** Probed once, because a node keeps its files on one file system. */

@@ -36,7 +36,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 
 /**
- * Passes a reader's group requests to their coordinators. Clients must not learn a broker's address: several take their
+ * Passes a reader's group requests to their coordinators. Clients must not receive a broker's address: several take their
  * metadata from the coordinator, and would then fetch from the brokers. Owned by one event loop.
  */
 public final class GroupForwarder implements ApiHandler<AbstractRequest> {
@@ -96,7 +96,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
         return pending.response();
     }
 
-    /** The groups of another coordinator get NOT_COORDINATOR, and the client asks for them again. */
+    /** The groups of another coordinator get NOT_COORDINATOR, and the client requests them again. */
     private static String getFirstGroupId(AbstractRequest request) {
         List<String> groupIds = switch (request) {
             case JoinGroupRequest join -> List.of(join.data().groupId());

@@ -203,7 +203,7 @@ public final class OffsetHandlers {
         return group.setTopics(topics);
     }
 
-    /** An unknown id is refused here, because the coordinator's shard may have a newer image that knows it. */
+    /** An unknown id is refused here, because the coordinator's shard may have a newer image that contains it. */
     private static Errors checkTopic(
             RequestContext context, MetadataImage image, Uuid topicId, String name, AclOperation operation) {
         Topic topic = OffsetRequests.findTopic(image, topicId, name);

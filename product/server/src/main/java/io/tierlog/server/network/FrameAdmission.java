@@ -140,7 +140,8 @@ final class FrameAdmission {
         long pauseMs = Math.min(MAX_BYTES_PER_PAUSE, missingBytes / 2)
                 * ((nowNanos - sampleStartNanos) / 1_000_000)
                 / Math.max(sampleBytes, TLS_RECORD_BYTES);
-        // The rate is measured anew after each pause, so that a wait for admission does not make a fast link look slow.
+        // The rate is measured again after each pause, so that a wait for admission does not make a fast link look
+        // slow.
         if (pauseMs >= MIN_PAUSE_MS || sampleBytes >= TLS_RECORD_BYTES) {
             sampleStartNanos = nowNanos;
             sampleStartBytes = receivedBytes;

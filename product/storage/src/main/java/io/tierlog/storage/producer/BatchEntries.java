@@ -94,7 +94,7 @@ final class BatchEntries {
                 getRecordCount(entry),
                 getPrecedingCount(entry),
                 getBaseOffset(entry),
-                getField(entry, MAX_TIMESTAMP));
+                getMaxTimestamp(entry));
     }
 
     long getProducerId(int entry) {
@@ -103,6 +103,10 @@ final class BatchEntries {
 
     long getBaseOffset(int entry) {
         return getField(entry, BASE_OFFSET);
+    }
+
+    long getMaxTimestamp(int entry) {
+        return getField(entry, MAX_TIMESTAMP);
     }
 
     int getSequence(int entry) {

@@ -41,6 +41,22 @@ public final class ProducerCodec {
                 input -> readState(input, blob.version()));
     }
 
+    /**
+     * Returns {@code snapshot} for a log that continues above a gap. Its placeholders stand for batches that follow the snapshot, and
+     * would make the retries of those lost batches count as duplicates.
+     */
+    public static byte[] removePlaceholders(byte[] snapshot) throws IOException {
+        if (snapshot.length == 0) {
+            return snapshot;
+        }
+        ProducerState state = decodeSnapshot(snapshot);
+        state.table().removePlaceholders();
+        return state.table()
+                .takeSnapshot(Long.MAX_VALUE, Long.MAX_VALUE)
+                .withOpenTransactions(state.openTransactions())
+                .encodeSnapshot(ProducerTable.MAX_BATCH_COUNT);
+    }
+
     /** Reads a table and, from version 2 on, the open transactions that follow it. */
     public static ProducerState readState(ByteBuf input, int version) throws CorruptDataException {
         return new ProducerState(readTable(input, version), version == 1 ? List.of() : OpenTransaction.readList(input));
@@ -50,7 +66,7 @@ public final class ProducerCodec {
         if (version == 1) {
             return readVersion1Table(input);
         }
-        long highestExpiredId = readVarlong(input);
+        DroppedBatches dropped = DroppedBatches.fromStoredId(readVarlong(input));
         long lastLogAppendTimeMs = readVarlong(input);
         List<AppendTimes.Range> ranges = new ArrayList<>();
         for (int count = Decoder.readCount(input, "rangeCount", 2); count > 0; count--) {
@@ -58,8 +74,7 @@ public final class ProducerCodec {
         }
         int batchCount = Decoder.readCount(input, "batchCount", MIN_BATCH_BYTES);
         checkRange("batchCount", batchCount, ProducerTable.MAX_BATCH_COUNT);
-        ProducerTable table =
-                new ProducerTable(new SnapshotHeader(highestExpiredId, lastLogAppendTimeMs, ranges), batchCount);
+        ProducerTable table = new ProducerTable(new SnapshotHeader(dropped, lastLogAppendTimeMs, ranges), batchCount);
         Batch previous = INITIAL_BATCH;
         for (int index = 0; index < batchCount; index++) {
             previous = readBatch(input, previous);
@@ -69,7 +84,7 @@ public final class ProducerCodec {
     }
 
     static void writeTable(ByteBuf output, SnapshotHeader header, int batchCount, Stream<Batch> batches) {
-        writeVarlong(output, header.highestExpiredId());
+        writeVarlong(output, header.dropped().highestProducerId());
         writeVarlong(output, header.lastLogAppendTimeMs());
         output.writeInt(header.appendTimes().size());
         for (AppendTimes.Range range : header.appendTimes()) {
@@ -115,7 +130,7 @@ public final class ProducerCodec {
 
     /** The times are dropped, which delays the expiration once. In this version, the sequences of every epoch start at 0. */
     private static ProducerTable readVersion1Table(ByteBuf input) throws CorruptDataException {
-        long highestExpiredId = input.readLong();
+        DroppedBatches dropped = DroppedBatches.fromStoredId(input.readLong());
         List<Batch> batches = new ArrayList<>();
         for (int producerCount = Decoder.readCount(input, "producerCount", Long.BYTES);
                 producerCount > 0;
@@ -140,8 +155,8 @@ public final class ProducerCodec {
         }
         checkRange("batchCount", batches.size(), BatchEntries.MAX_CAPACITY);
         batches.sort(Comparator.comparingLong(Batch::baseOffset));
-        ProducerTable table = new ProducerTable(
-                new SnapshotHeader(highestExpiredId, RecordBatches.NO_TIMESTAMP, List.of()), batches.size());
+        ProducerTable table =
+                new ProducerTable(new SnapshotHeader(dropped, RecordBatches.NO_TIMESTAMP, List.of()), batches.size());
         batches.forEach(table::appendEntry);
         return table;
     }

@@ -70,13 +70,13 @@ public final class ProducerSnapshot {
                         && entries.getPrecedingCount(entry) > 0)
                 .toArray();
         int placeholderCount = Math.min(laterEntries.length, maxCount - retainedCount);
-        long highestExpiredId = Math.max(header.highestExpiredId(), retained.highestDroppedId());
+        DroppedBatches dropped = header.dropped().mergeBounds(retained.dropped());
         for (int index = placeholderCount; index < laterEntries.length; index++) {
-            highestExpiredId = Math.max(highestExpiredId, entries.getProducerId(laterEntries[index]));
+            dropped = dropped.withProducer(entries.getProducerId(laterEntries[index]));
         }
         ProducerCodec.writeTable(
                 output,
-                new SnapshotHeader(highestExpiredId, header.lastLogAppendTimeMs(), header.appendTimes()),
+                new SnapshotHeader(dropped, header.lastLogAppendTimeMs(), header.appendTimes()),
                 placeholderCount + retainedCount,
                 Stream.concat(
                         Arrays.stream(laterEntries, 0, placeholderCount).mapToObj(this::createPlaceholder),

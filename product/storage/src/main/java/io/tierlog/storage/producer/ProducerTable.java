@@ -33,20 +33,20 @@ public final class ProducerTable {
     private int[] slots = NO_SLOTS;
 
     private AppendTimes appendTimes;
-    private long highestExpiredId;
+    private DroppedBatches dropped;
     private long lastLogAppendTimeMs;
 
     public ProducerTable() {
-        this(new SnapshotHeader(RecordBatches.NO_PRODUCER_ID, RecordBatches.NO_TIMESTAMP, List.of()), 0);
+        this(new SnapshotHeader(DroppedBatches.NONE, RecordBatches.NO_TIMESTAMP, List.of()), 0);
     }
 
     /** Returns an empty table for a log whose earlier batches are unknown, so that any producer may continue its sequence. */
     public static ProducerTable createWithLostState() {
-        return new ProducerTable(new SnapshotHeader(Long.MAX_VALUE, RecordBatches.NO_TIMESTAMP, List.of()), 0);
+        return new ProducerTable(new SnapshotHeader(DroppedBatches.UNKNOWN, RecordBatches.NO_TIMESTAMP, List.of()), 0);
     }
 
     ProducerTable(SnapshotHeader header, int capacity) {
-        highestExpiredId = header.highestExpiredId();
+        dropped = header.dropped();
         lastLogAppendTimeMs = header.lastLogAppendTimeMs();
         appendTimes = AppendTimes.fromRanges(header.appendTimes());
         allocateEntries(capacity);
@@ -62,7 +62,7 @@ public final class ProducerTable {
                 entryCount,
                 endOffset,
                 highWatermark,
-                new SnapshotHeader(highestExpiredId, lastLogAppendTimeMs, appendTimes.listRanges(0, endOffset)),
+                new SnapshotHeader(dropped, lastLogAppendTimeMs, appendTimes.listRanges(0, endOffset)),
                 List.of());
     }
 
@@ -75,8 +75,8 @@ public final class ProducerTable {
         return (long) entries.getCapacity() * BatchEntries.ENTRY_BYTES + (long) slots.length * Integer.BYTES;
     }
 
-    long getHighestExpiredId() {
-        return highestExpiredId;
+    DroppedBatches getDroppedBatches() {
+        return dropped;
     }
 
     boolean containsProducer(long producerId) {
@@ -177,6 +177,14 @@ public final class ProducerTable {
         copyEntries(0, entryCount, highWatermark, entries.getCapacity() * 11 / 16, false);
     }
 
+    /** See {@link ProducerCodec#removePlaceholders}. Every batch must be committed. */
+    void removePlaceholders() {
+        DroppedBatches previouslyDropped = dropped;
+        copyEntries(entries.countEntriesBelow(0, entryCount), entryCount, Long.MAX_VALUE, MAX_BATCH_COUNT, false);
+        // Their producers get a sequence error, like any other whose batches are lost.
+        dropped = previouslyDropped;
+    }
+
     /** Appends an entry, for which there is capacity. */
     void appendEntry(Batch batch) {
         appendEntry(findSlot(batch.producerId()), batch);
@@ -263,7 +271,7 @@ public final class ProducerTable {
     private void copyEntries(int startEntry, int endEntry, long highWatermark, int maxCount, boolean isGrowing) {
         BatchEntries source = entries;
         RetainedEntries retained = RetainedEntries.select(source, startEntry, endEntry, highWatermark, maxCount);
-        highestExpiredId = Math.max(highestExpiredId, retained.highestDroppedId());
+        dropped = dropped.mergeBounds(retained.dropped());
         int count = retained.entries().cardinality();
         allocateEntries(count
                 + (isGrowing ? Math.max(count / 4, Math.min(count + MIN_FREE_COUNT, MAX_DOUBLED_COUNT)) : count / 4));

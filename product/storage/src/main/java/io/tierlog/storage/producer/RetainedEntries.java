@@ -6,9 +6,9 @@ import java.util.BitSet;
 /**
  * The entries of a range that can still matter.
  *
- * @param highestDroppedId the highest id of a producer that has lost its last committed batch or a later one
+ * @param dropped describes the producers that have lost their last committed batch or a later one
  */
-record RetainedEntries(BitSet entries, long highestDroppedId) {
+record RetainedEntries(BitSet entries, DroppedBatches dropped) {
     /** The number of batches that a client may have in flight on one connection. Their retries get the original offset. */
     static final int RETRY_WINDOW = 5;
 
@@ -23,6 +23,7 @@ record RetainedEntries(BitSet entries, long highestDroppedId) {
         int remainingCount = maxCount;
         int remainingWindowCount = maxCount / 4;
         long highestDroppedId = RecordBatches.NO_PRODUCER_ID;
+        long maxDroppedTimestamp = RecordBatches.NO_TIMESTAMP;
         for (int entry = endEntry - 1; entry >= 0; entry--) {
             int laterCount = laterCommittedCounts[entry];
             int previous = source.getPreviousEntry(entry);
@@ -31,6 +32,9 @@ record RetainedEntries(BitSet entries, long highestDroppedId) {
                         RETRY_WINDOW, source.getBaseOffset(entry) < highWatermark ? laterCount + 1 : laterCount);
             }
             boolean fits = entry >= startEntry && remainingCount > 0;
+            if (!fits) {
+                maxDroppedTimestamp = Math.max(maxDroppedTimestamp, source.getMaxTimestamp(entry));
+            }
             if (laterCount == 0 && !fits) {
                 highestDroppedId = Math.max(highestDroppedId, source.getProducerId(entry));
             } else if (laterCount == 0
@@ -43,6 +47,6 @@ record RetainedEntries(BitSet entries, long highestDroppedId) {
                 remainingWindowCount -= Integer.signum(laterCount);
             }
         }
-        return new RetainedEntries(retained, highestDroppedId);
+        return new RetainedEntries(retained, new DroppedBatches(highestDroppedId, maxDroppedTimestamp));
     }
 }

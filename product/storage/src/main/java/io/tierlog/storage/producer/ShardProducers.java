@@ -10,16 +10,28 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The producer state of all logs of one shard: its memory budget and its expiration. At the budget, the largest table loses
- * its oldest batches, so the producers of one partition cannot displace those of a smaller one. Owned by the shard's event
- * loop.
+ * The producer state of all logs of one shard: its memory budget and its expiration. At the budget, the batches that
+ * clients no longer retry are dropped first. Then the largest table loses its oldest batches, so the producers of one partition
+ * cannot displace the active ones of a smaller one. Owned by the shard's event loop.
  */
 public final class ShardProducers {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardProducers.class);
+
+    /** Three times the longest default delivery timeout, which is librdkafka's. */
+    private static final Duration RETRY_PERIOD = Duration.ofMinutes(15);
+
+    /** The minimum interval of the searches for batches older than {@link #RETRY_PERIOD} that free too little, and of warnings. */
+    private static final Duration OVERLOAD_INTERVAL = Duration.ofSeconds(10);
+
     /** Batches expire at most twice this fraction of the expiration time late. */
     private static final int EXPIRATION_STEPS = 64;
 
@@ -43,6 +55,7 @@ public final class ShardProducers {
     private final long maxTableBytes;
     private final FirstBatchGuard firstBatches;
     private final LongAdder shrinkCount;
+    private final LongAdder possibleDuplicateCount;
 
     /** The accounted size of each table that has one. */
     private final Map<TableOwner, Long> tableBytes = new LinkedHashMap<>();
@@ -51,6 +64,8 @@ public final class ShardProducers {
     private long totalBytes;
     private long clusterTimeMs = ProducerTable.UNKNOWN_TIME;
     private long nextExpirationTimeMs = Long.MIN_VALUE;
+    private long nextSearchTimeMs = ProducerTable.UNKNOWN_TIME + 1;
+    private long nextWarningTimeMs = Long.MIN_VALUE;
     private long firstTrackedId;
 
     /** @param budgetBytes the tables get three quarters; the rest is for their encoded forms and for {@link FirstBatchGuard} */
@@ -62,6 +77,9 @@ public final class ShardProducers {
         this.shrinkCount = metrics.createCounter(
                 "producer_state_evictions_total",
                 "Times that a partition's oldest producer state was dropped to stay within the memory budget");
+        this.possibleDuplicateCount = metrics.createCounter(
+                "producer_possible_duplicates_total",
+                "Accepted batches that may be retries, of producers whose state was dropped");
     }
 
     /** See {@link LogStore#setFirstTrackedProducerId}. */
@@ -85,14 +103,20 @@ public final class ShardProducers {
             return null;
         }
         ProducerTable table = owner.getProducers();
+        DroppedBatches dropped = table.getDroppedBatches();
+        boolean mayHaveLostState = producerId < firstTrackedId || producerId <= dropped.highestProducerId();
+        if (!mayHaveLostState || table.containsProducer(producerId)) {
+            return table.checkSequence(batch, index, owner.getHighWatermark());
+        }
         int sequence = RecordBatches.getBaseSequence(batch, index);
-        boolean mayHaveLostState = producerId < firstTrackedId || producerId <= table.getHighestExpiredId();
-        if (sequence != 0 && mayHaveLostState && !table.containsProducer(producerId)) {
+        if (sequence != 0) {
             firstBatches.checkFirstBatch(
                     owner.getPartitionId(), producerId, RecordBatches.getProducerEpoch(batch, index), sequence);
-            return null;
         }
-        return table.checkSequence(batch, index, owner.getHighWatermark());
+        if (dropped.mayContainBatch(batch, index)) {
+            reportPossibleDuplicate(owner.getPartitionId(), producerId, sequence);
+        }
+        return null;
     }
 
     /** Records a batch with its final offsets. */
@@ -110,6 +134,9 @@ public final class ShardProducers {
     /** Called after the table of {@code owner} has been loaded, truncated or replaced. */
     public void updateTable(TableOwner owner) {
         recordSize(owner);
+        if (totalBytes > maxTableBytes && clusterTimeMs >= nextSearchTimeMs) {
+            dropOldBatches();
+        }
         while (totalBytes > maxTableBytes) {
             Map.Entry<TableOwner, Long> largest = Collections.max(tableBytes.entrySet(), Map.Entry.comparingByValue());
             if (largest.getValue() <= MIN_SHRUNK_BYTES) {
@@ -124,6 +151,33 @@ public final class ShardProducers {
 
     long getTotalBytes() {
         return totalBytes;
+    }
+
+    /** Drops the batches that are older than {@link #RETRY_PERIOD}, table by table, until the tables fit. */
+    private void dropOldBatches() {
+        for (TableOwner owner : List.copyOf(tableBytes.keySet())) {
+            owner.getProducers().expireBatches(clusterTimeMs, RETRY_PERIOD.toMillis(), owner.getHighWatermark());
+            // The next search starts at the following table.
+            tableBytes.put(owner, Objects.requireNonNull(tableBytes.remove(owner)));
+            recordSize(owner);
+            if (totalBytes <= maxTableBytes) {
+                return;
+            }
+        }
+        nextSearchTimeMs = clusterTimeMs + OVERLOAD_INTERVAL.toMillis();
+    }
+
+    private void reportPossibleDuplicate(PartitionId partitionId, long producerId, int sequence) {
+        possibleDuplicateCount.increment();
+        if (clusterTimeMs >= nextWarningTimeMs) {
+            nextWarningTimeMs = clusterTimeMs + OVERLOAD_INTERVAL.toMillis();
+            LOG.warn(
+                    "Accepting sequence={} of producerId={} in partition={}, which may be a duplicate: the producer's state may have expired or exceeded a limit (possibleDuplicateCount={})",
+                    sequence,
+                    producerId,
+                    partitionId,
+                    possibleDuplicateCount.sum());
+        }
     }
 
     private void recordSize(TableOwner owner) {

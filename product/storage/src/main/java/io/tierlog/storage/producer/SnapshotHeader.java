@@ -3,4 +3,4 @@ package io.tierlog.storage.producer;
 import java.util.List;
 
 /** The stored values of a {@link ProducerTable} other than its batches. */
-record SnapshotHeader(long highestExpiredId, long lastLogAppendTimeMs, List<AppendTimes.Range> appendTimes) {}
+record SnapshotHeader(DroppedBatches dropped, long lastLogAppendTimeMs, List<AppendTimes.Range> appendTimes) {}

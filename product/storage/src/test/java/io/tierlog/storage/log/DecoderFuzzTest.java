@@ -16,6 +16,7 @@ import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.TestBatches;
 import io.tierlog.storage.producer.ProducerState;
 import io.tierlog.storage.producer.ShardProducers;
+import io.tierlog.storage.segment.BlockIndex;
 import io.tierlog.storage.segment.SegmentSummary;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,9 +48,14 @@ class DecoderFuzzTest {
                 new LogChange.Reset(
                         new LogPosition(1, 6),
                         new ProducerState(state.getProducers(), List.of(new OpenTransaction(7, (short) 1, 3)))));
+        // The block index of a footer, with one extent.
+        ByteBuf blockIndex = Unpooled.buffer().writeLong(148).writeInt(1).writeInt(1);
+        blockIndex.writeLong(0).writeInt(600).writeLong(0).writeInt(148).writeBoolean(true);
+        Decoder.decodeAll("block index", blockIndex.copy(), new BlockIndex()::readFrom);
         FuzzRunner.runSeeds(20_000, seed -> {
             SplittableRandom random = new SplittableRandom(seed);
             decodeMutation(checkpoint, random, input -> Checkpoint.readFrom(input, 2, LOGS_DIRECTORY));
+            decodeMutation(blockIndex, random, new BlockIndex()::readFrom);
             byte[] change = LogChange.encodeChange(0, changes.get(random.nextInt(changes.size())));
             decodeMutation(Unpooled.wrappedBuffer(change).skipBytes(Integer.BYTES), random, LogChange::readFrom);
         });

@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,6 +215,53 @@ class ProducerTableTest {
         assertThat(checkSequence(1, 0, 100, 1)).isNull();
         assertThat(LongStream.range(90_000, 100_000)).allMatch(log.table::containsProducer);
         assertThat(smallLog.table.containsProducer(1)).isTrue();
+    }
+
+    @Test
+    void dropsTheOldBatchesOfSmallerTablesBeforeAnyThatAClientMayRetry() {
+        ShardProducers shard = new ShardProducers(
+                environment.threads().createEventLoop("budgeted"),
+                Duration.ofDays(7),
+                BUDGET_BYTES,
+                environment.metrics());
+        shard.setClusterTimeMs(0);
+        addProducers(shard, IntStream.rangeClosed(1, 10).mapToObj(Log::new).toList(), 1000);
+
+        shard.setClusterTimeMs(Duration.ofHours(1).toMillis());
+        addProducers(shard, List.of(log), 12_000);
+
+        assertThat(LongStream.range(0, 12_000)
+                        .filter(log.table::containsProducer)
+                        .count())
+                .isEqualTo(12_000);
+        assertThat(shard.getTotalBytes()).isLessThan(BUDGET_BYTES);
+    }
+
+    @Test
+    void reportsAContinuedSequenceAfterTheLossOfAllState() {
+        log.table = ProducerTable.createWithLostState();
+
+        assertThat(checkSequence(8, 0, 0, 1)).isNull();
+        assertRefused(7, 0, 5, Errors.LEADER_NOT_AVAILABLE);
+        assertThat(checkSequence(7, 0, 5, 1)).isNull();
+
+        assertThat(environment.metrics().getValue("producer_possible_duplicates_total"))
+                .isOne();
+    }
+
+    @Test
+    void reportsOnlyTheBatchesThatMayRepeatADroppedOne() throws IOException {
+        addProducers(producers, List.of(log), 50_000);
+
+        ByteBuf laterBatch = TestBatches.createBatch(Compression.NONE, 1, 1, 0, new byte[1], 1000);
+        assertThat(producers.checkSequence(log, laterBatch, 0)).isNull();
+        assertThat(checkSequence(50_000, 0, 0, 1)).isNull();
+        assertThat(environment.metrics().getValue("producer_possible_duplicates_total"))
+                .isZero();
+
+        assertThat(checkSequence(2, 0, 0, 1)).isNull();
+        assertThat(environment.metrics().getValue("producer_possible_duplicates_total"))
+                .isOne();
     }
 
     @ParameterizedTest

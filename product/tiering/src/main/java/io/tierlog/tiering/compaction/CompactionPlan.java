@@ -14,14 +14,24 @@ import java.util.Objects;
  * @param entries the first entries of the chain, which may be rewritten now
  * @param expiredEndOffset tombstones below it are removed
  * @param dueTimeMs the cluster time from which a pass is, or may be, due; {@link Long#MAX_VALUE} if that needs a change
+ * @param leavesBacklog whether further dirty entries may be rewritten now
  */
-record CompactionPlan(CompactionState state, List<RemoteSegment> entries, long expiredEndOffset, long dueTimeMs) {
-    private static final int MAX_SMALL_DIRTY_ENTRY_COUNT = 64;
+record CompactionPlan(
+        CompactionState state,
+        List<RemoteSegment> entries,
+        long expiredEndOffset,
+        long dueTimeMs,
+        boolean leavesBacklog) {
     private static final long MAX_SMALL_PASS_BYTES = 16 << 20;
 
-    /** Plans a pass over the {@code chainEntries} that end at or below {@code limitOffset}. */
+    /** Plans a pass over the {@code chainEntries} that end at or below {@code limitOffset}, with at most {@code maxDirtyCount} small dirty ones. */
     static CompactionPlan createPlan(
-            TopicConfig topic, CompactionState state, List<RemoteSegment> chainEntries, long limitOffset, long nowMs) {
+            TopicConfig topic,
+            CompactionState state,
+            List<RemoteSegment> chainEntries,
+            long limitOffset,
+            int maxDirtyCount,
+            long nowMs) {
         CompactionConfig config = Objects.requireNonNull(topic.compaction());
         List<RemoteSegment> removable = chainEntries.stream()
                 .takeWhile(entry -> entry.endOffset() <= limitOffset)
@@ -35,7 +45,7 @@ record CompactionPlan(CompactionState state, List<RemoteSegment> entries, long e
         if (entries.size() < chainEntries.size()
                 && chainEntries.get(entries.size()).startOffset() < state.cleanEndOffset()) {
             // A tombstone is clean only after a pass over all records before it.
-            return new CompactionPlan(state, List.of(), 0, dueTimeMs);
+            return new CompactionPlan(state, List.of(), 0, dueTimeMs, false);
         }
         if (!state.tombstoneRanges().isEmpty()) {
             dueTimeMs = Math.min(
@@ -58,20 +68,21 @@ record CompactionPlan(CompactionState state, List<RemoteSegment> entries, long e
                         dueTimeMs, addDuration(firstTimeMs, Math.max(0, config.maxLagMs() - topic.segmentMs())));
             }
         }
+        List<RemoteSegment> passEntries = limitSmallEntries(entries, Math.max(0, dirty.size() - maxDirtyCount));
         return new CompactionPlan(
                 state,
-                limitSmallEntries(entries, dirty.size()),
+                passEntries,
                 state.findExpiredEndOffset(nowMs, config.deleteRetentionMs()),
-                dueTimeMs);
+                dueTimeMs,
+                passEntries.size() < entries.size());
     }
 
     /**
      * A pass takes four sequential GETs for each dirty entry, and a leader change discards it. So a backlog of small entries is
      * divided among several passes, as long as rewriting the clean entries in each of them is cheap.
      */
-    private static List<RemoteSegment> limitSmallEntries(List<RemoteSegment> entries, int dirtyCount) {
-        List<RemoteSegment> firstEntries =
-                entries.subList(0, entries.size() - Math.max(0, dirtyCount - MAX_SMALL_DIRTY_ENTRY_COUNT));
+    private static List<RemoteSegment> limitSmallEntries(List<RemoteSegment> entries, int excessCount) {
+        List<RemoteSegment> firstEntries = entries.subList(0, entries.size() - excessCount);
         return sumBytes(firstEntries) <= MAX_SMALL_PASS_BYTES ? firstEntries : entries;
     }
 

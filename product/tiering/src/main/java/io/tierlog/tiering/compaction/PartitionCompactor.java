@@ -29,6 +29,14 @@ public final class PartitionCompactor {
     /** The pause doubles this often while passes fail, because each attempt may download the whole partition. */
     private static final int MAX_PAUSE_DOUBLINGS = 6;
 
+    /** The first pass of an epoch is short, so that frequent leader changes leave progress. Each pass doubles the limit. */
+    private static final int INITIAL_DIRTY_ENTRY_LIMIT = 8;
+
+    private static final int MAX_DIRTY_ENTRY_LIMIT = 64;
+
+    /** Lets the image show a pass before the next part of its backlog is planned. */
+    private static final Duration BACKLOG_PAUSE = Duration.ofMillis(100);
+
     /** What a plan depends on, apart from the time. */
     private record PlanInputs(TopicConfig config, CompactionState state, long retainedStartOffset, long limitOffset) {}
 
@@ -40,6 +48,8 @@ public final class PartitionCompactor {
     private @Nullable PlanInputs plannedInputs;
     private long dueTimeMs;
     private int failureCount;
+    private int dirtyEntryLimit = INITIAL_DIRTY_ENTRY_LIMIT;
+    private boolean hasBacklog;
     private boolean busy;
     private boolean stopped;
 
@@ -63,6 +73,7 @@ public final class PartitionCompactor {
             return dueTimeMs;
         }
         busy = true;
+        hasBacklog = false;
         replica.getEventLoop()
                 .handleCompletion(
                         runIfDue(this::runInLane),
@@ -104,7 +115,13 @@ public final class PartitionCompactor {
                         1,
                         () -> runIfDue(
                                 plan -> new CompactionPass(resources, lane, uploads, reader, replica, leaderEpoch, plan)
-                                        .runPass()));
+                                        .runPass()
+                                        .thenRun(() -> recordPass(plan))));
+    }
+
+    private void recordPass(CompactionPlan plan) {
+        dirtyEntryLimit = Math.min(2 * dirtyEntryLimit, MAX_DIRTY_ENTRY_LIMIT);
+        hasBacklog = plan.leavesBacklog();
     }
 
     private CompletableFuture<Void> runIfDue(Function<CompactionPlan, CompletableFuture<Void>> action) {
@@ -114,8 +131,8 @@ public final class PartitionCompactor {
         PlanInputs inputs = readInputs();
         return loadEntries(replica.getChain()).thenCompose(entries -> {
             long nowMs = replica.getImage().clusterTimeMs();
-            CompactionPlan plan =
-                    CompactionPlan.createPlan(inputs.config(), inputs.state(), entries, inputs.limitOffset(), nowMs);
+            CompactionPlan plan = CompactionPlan.createPlan(
+                    inputs.config(), inputs.state(), entries, inputs.limitOffset(), dirtyEntryLimit, nowMs);
             plannedInputs = inputs;
             dueTimeMs = plan.dueTimeMs();
             return dueTimeMs <= nowMs ? action.apply(plan) : CompletableFuture.allOf();
@@ -155,8 +172,9 @@ public final class PartitionCompactor {
     }
 
     private void scheduleEvaluation() {
-        Duration pause =
-                resources.config.passInterval().multipliedBy(1L << Math.min(failureCount, MAX_PAUSE_DOUBLINGS));
+        Duration pause = hasBacklog
+                ? BACKLOG_PAUSE
+                : resources.config.passInterval().multipliedBy(1L << Math.min(failureCount, MAX_PAUSE_DOUBLINGS));
         replica.getEventLoop().schedule(pause, () -> {
             busy = false;
             replica.requestEvaluation();

@@ -136,7 +136,7 @@ public final class FairBudget {
                 }
             } else if ((owner.heldWeight == 0 || owner.heldWeight + next.weight() <= ownerCapacity)
                     && !eligibleOwners.contains(owner)) {
-                // The virtual finish time of the next request. An owner earns no credit while it does not wait.
+                // The virtual finish time of the next request. An owner accumulates no credit while it does not wait.
                 owner.virtualTime = Math.max(owner.virtualTime, virtualTime) + next.weight();
                 eligibleOwners.add(owner);
             }

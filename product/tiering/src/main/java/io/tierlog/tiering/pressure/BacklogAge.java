@@ -3,7 +3,7 @@ package io.tierlog.tiering.pressure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 
-/** Remembers since when the closed segments of one replica have been waiting, in logarithmic space. Not thread-safe. */
+/** Records since when the closed segments of one replica have been waiting, in logarithmic space. Not thread-safe. */
 public final class BacklogAge {
     private static final long MIN_RESOLUTION_NANOS = Duration.ofMillis(100).toNanos();
 

@@ -8,6 +8,7 @@ import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalStorage;
+import io.tierlog.storage.StorageConfig;
 import io.tierlog.tiering.limit.DecayingRate;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -234,7 +235,7 @@ public final class DiskMonitor implements DiskBudget {
         Disk disk = environment.disk();
         if (localCapacityBytes.isPresent()) {
             quarantineBytes = storage.getQuarantine().measureBytes();
-            retainedBytes = disk.measureFileBytes(dataDirectory.resolve("retained"), 2);
+            retainedBytes = disk.measureFileBytes(dataDirectory.resolve(StorageConfig.RETAINED_DIRECTORY_NAME), 2);
         }
         long reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes(dataDirectory) / 20);
         long availableBytes = storage.getLogBytes()

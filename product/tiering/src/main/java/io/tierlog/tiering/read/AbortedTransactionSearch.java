@@ -3,6 +3,7 @@ package io.tierlog.tiering.read;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.SortedLists;
 import io.tierlog.common.transaction.AbortedTransaction;
+import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.tiering.context.RemoteChain;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AbortedTransactionSearch {
     private final RemoteCatalog catalog;
+    private final LostMarkerReporter lostMarkers;
     private final RemoteChain chain;
     private final OffsetRange range;
     private final long markerEndOffset;
@@ -26,8 +28,14 @@ final class AbortedTransactionSearch {
 
     /** Creates a search for the transactions whose marker is below {@code markerEndOffset}. */
     AbortedTransactionSearch(
-            RemoteCatalog catalog, RemoteChain chain, OffsetRange range, long markerEndOffset, String clientKey) {
+            RemoteCatalog catalog,
+            LostMarkerReporter lostMarkers,
+            RemoteChain chain,
+            OffsetRange range,
+            long markerEndOffset,
+            String clientKey) {
         this.catalog = catalog;
+        this.lostMarkers = lostMarkers;
         this.chain = chain;
         this.range = range;
         this.markerEndOffset = markerEndOffset;
@@ -80,11 +88,17 @@ final class AbortedTransactionSearch {
         return catalog.loadFooter(chain, previous, clientKey)
                 .thenAcceptBoth(
                         catalog.loadFooter(chain, next, clientKey),
-                        (before, after) -> before.transactions().listEndedBefore(after.transactions()).stream()
-                                .map(open -> new AbortedTransaction(
-                                        open.producerId(), open.firstOffset(), previous.endOffset() - 1))
-                                .filter(transaction -> transaction.overlapsRange(range))
-                                .forEach(transactions::add));
+                        (before, after) -> before.transactions()
+                                .listEndedBefore(after.transactions())
+                                .forEach(open -> abortTransaction(open, previous.endOffset() - 1)));
+    }
+
+    private void abortTransaction(OpenTransaction open, long markerOffset) {
+        AbortedTransaction aborted = new AbortedTransaction(open.producerId(), open.firstOffset(), markerOffset);
+        if (aborted.overlapsRange(range)) {
+            lostMarkers.reportTransaction(chain.partitionId(), open);
+            transactions.add(aborted);
+        }
     }
 
     private void addTransactions(SegmentFooter footer) {

@@ -39,6 +39,7 @@ public final class ColdReads {
     private final ColdExecutor executor;
     private final Downloader downloader;
     private final RemoteCatalog catalog;
+    private final LostMarkerReporter lostMarkers;
     private final ChunkLoader loader;
     private final RemoteReader reader;
     private final LongAdder localReadBytes;
@@ -70,6 +71,7 @@ public final class ColdReads {
         this.catalog = new RemoteCatalog(downloader, config.indexCacheBytes());
         this.loader = new ChunkLoader(environment.clock(), environment.metrics(), config, codec, loop, downloader);
         this.reader = new RemoteReader(environment, config, chunkBytes, loop, executor, catalog, loader);
+        this.lostMarkers = new LostMarkerReporter(environment.metrics());
         this.localReadBytes = environment
                 .metrics()
                 .createCounter("tiering_local_read_bytes_total", "Batch bytes served from local segment files.");
@@ -100,7 +102,8 @@ public final class ColdReads {
             RemoteChain chain, OffsetRange range, long markerEndOffset, String clientKey) {
         return Futures.startOn(
                 loop,
-                new AbortedTransactionSearch(catalog, chain, range, markerEndOffset, clientKey)::findTransactions);
+                new AbortedTransactionSearch(catalog, lostMarkers, chain, range, markerEndOffset, clientKey)
+                        ::findTransactions);
     }
     /** Returns a reader that bypasses the caches, and takes its share of the budgets as {@code clientKey}. */
     public ObjectReader createObjectReader(String clientKey) {

@@ -47,7 +47,7 @@ public final class TailCheck {
     /** Checks that the bucket has every record below {@code endOffset}, as an acknowledgement with {@code remote.ack.enable} states. */
     public void checkAcknowledgement(PartitionId partitionId, CommitHistory commits, long endOffset) {
         long storedEndOffset = findStoredEndOffset(partitionId, commits, listExtents(partitionId));
-        // The metadata forgets a gap below the log start offset, where a surviving record would be removed too.
+        // The metadata drops a gap below the log start offset, where a surviving record would be removed too.
         boolean isLost = commits.skipGaps(endOffset - 1) >= endOffset
                 && endOffset > cluster.getPartition(partitionId).remoteLog().logStartOffset();
         if (endOffset > storedEndOffset || isLost) {

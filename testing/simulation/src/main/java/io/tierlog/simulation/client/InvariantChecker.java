@@ -93,7 +93,7 @@ public final class InvariantChecker {
         return observation;
     }
 
-    /** Checks that what a client was told about the offsets below {@code endOffset} is committed. */
+    /** Checks that a client's response for the offsets below {@code endOffset} is committed. */
     public void checkCommitted(PartitionId partitionId, long endOffset) {
         Observation observation = Objects.requireNonNull(observations.get(partitionId));
         Partition partition = cluster.getImage().getPartition(partitionId);
@@ -289,7 +289,7 @@ public final class InvariantChecker {
     }
 
     private void checkReplicas(Observation observation, Partition partition) {
-        // A leader that a reassignment has removed still commits until it learns of that.
+        // A leader that a reassignment has removed still commits until it applies that metadata.
         // A restored chain ends below evicted segments only at a damaged footer, or at uploads that were skipped.
         for (SimulatedBroker broker : cluster.getBrokers()) {
             int brokerId = broker.getBrokerId();

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** Asks the leaders of one partition, stale ones too, for offsets, and checks the answers against the history. */
+/** Requests offsets from the leaders of one partition, stale ones too, and checks the responses against the history. */
 public final class OffsetProber {
     private static final int TIMEOUT_MS = 2_000;
 

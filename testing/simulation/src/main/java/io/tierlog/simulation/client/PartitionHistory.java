@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** What clients have been told about one partition. Each method throws {@link AssertionError} on a contradiction. */
+/** The responses that clients have received for one partition. Each method throws {@link AssertionError} on a contradiction. */
 public final class PartitionHistory {
     private final PartitionId partitionId;
     private final NavigableMap<Long, Long> recordIdsByOffset = new TreeMap<>();
@@ -143,13 +143,13 @@ public final class PartitionHistory {
         return split || discontinuityCount != earlierDiscontinuityCount;
     }
 
-    /** Forgets the earliest offsets that clients have been told, since a restore may lower them. */
+    /** Clears the earliest offsets that clients have received, since a restore may lower them. */
     public void resetEarliestOffset() {
         reportedEarliestOffset = 0;
         earliestOffsetResetCount++;
     }
 
-    /** Returns the highest earliest offset that a client has been told. */
+    /** Returns the highest earliest offset that a client has received. */
     public long getReportedEarliestOffset() {
         return reportedEarliestOffset;
     }
@@ -178,7 +178,7 @@ public final class PartitionHistory {
         long minimumOffset = Math.max(requiredOffset, reportedEarliestOffset);
         int resetCountAtRequest = earliestOffsetResetCount;
         return offset -> {
-            // A leader that a recovery could not reach knows nothing of the gap.
+            // A leader that a recovery could not reach lacks the gap in its metadata.
             checkCondition(
                     offset >= computeLowestVisibleOffset(minimumOffset) || split,
                     "The earliest offset decreased from %d to %d",

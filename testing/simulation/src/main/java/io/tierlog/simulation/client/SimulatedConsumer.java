@@ -94,7 +94,7 @@ public final class SimulatedConsumer {
         });
     }
 
-    /** Returns whether this consumer has passed every record that any client knows of. */
+    /** Returns whether this consumer has passed every record that any client has observed. */
     public boolean hasReadEverything() {
         return findUnreadPartitions().isEmpty();
     }
@@ -282,7 +282,7 @@ public final class SimulatedConsumer {
                 position = batch.nextOffset();
                 continue;
             }
-            // A replica that has not learned of a gap may still serve the committed records inside it.
+            // A replica whose metadata lacks a gap may still serve the committed records inside it.
             if (batch.baseOffset() > position) {
                 position = checker.skipGaps(read.partitionId(), position);
             }

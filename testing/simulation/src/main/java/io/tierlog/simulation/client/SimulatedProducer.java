@@ -62,7 +62,7 @@ public final class SimulatedProducer {
         running = false;
     }
 
-    /** Gives up the pending batches too. */
+    /** Discards the pending batches too. */
     public void abandonBatches() {
         running = false;
         pendingBatches.clear();

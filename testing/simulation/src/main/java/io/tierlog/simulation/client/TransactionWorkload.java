@@ -34,7 +34,7 @@ public final class TransactionWorkload {
     private int splitCount;
     private long writeStopEndNanos;
 
-    /** Creates the topic with {@code settings}. With {@code remote.ack.enable}, no lost tail excuses a partial transaction. */
+    /** Creates the topic with {@code settings}. With {@code remote.ack.enable}, a partial transaction is a violation even after a lost tail. */
     public TransactionWorkload(
             SimulatedCluster cluster,
             InvariantChecker checker,
@@ -76,7 +76,7 @@ public final class TransactionWorkload {
         liveConsumers.forEach(consumer -> consumer.setRunning(true));
     }
 
-    /** Stops the readers while a partition may have two leaders, whose writes the recovery gives up. */
+    /** Stops the readers while a partition may have two leaders, whose writes the recovery discards. */
     void setSplit(boolean split) {
         splitCount++;
         liveConsumers.forEach(consumer -> consumer.setRunning(!split));

@@ -217,7 +217,7 @@ public final class Workload {
         new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(batchCount);
     }
 
-    /** Runs until a new consumer has read every record that any client knows of. */
+    /** Runs until a new consumer has read every record that any client has observed. */
     public void readEverything() {
         SimulatedConsumer consumer = new SimulatedConsumer(cluster, checker, "audit", partitions);
         consumer.startConsuming();

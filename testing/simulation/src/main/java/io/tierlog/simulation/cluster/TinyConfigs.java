@@ -75,7 +75,7 @@ public final class TinyConfigs {
     /** Returns settings with which a short simulation has fragmented entries and checkpoints of several entries. */
     public static CoordinatorConfig createCoordinatorConfig() {
         return new CoordinatorConfig(
-                GroupConfig.createDefault(),
+                GroupConfig.createDefault(Duration.ofDays(400)),
                 new GroupCheckpointer.Policy(4 << 10, Duration.ofMinutes(1), 4),
                 256,
                 1_000,

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** One process's view of a {@link SimulatedQuorum}. It acts on an event loop of that process, so it pauses and dies with it. */
+/** One process's view of a {@link SimulatedQuorum}. It acts on an event loop of that process, so it pauses and terminates with it. */
 final class SimulatedConsensusLog implements ConsensusLog {
     private final SimulatedQuorum quorum;
     private final SimulatedNode node;

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A trusted consensus log for simulated controllers. It never loses or reorders a committed entry, but it changes leaders,
- * leaves replaced leaders ignorant for a while, stalls without a majority, and hides the outcome of appends. It follows
- * the crashes, pauses and network partitions of its nodes; their disks play no part.
+ * notifies replaced leaders after a delay, stalls without a majority, and hides the outcome of appends. It follows
+ * the crashes, pauses and network partitions of its nodes; it does not use their disks.
  */
 public final class SimulatedQuorum {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
@@ -75,7 +75,7 @@ public final class SimulatedQuorum {
         return leader == null ? null : leader.getNode();
     }
 
-    /** Without availability nothing commits and nobody is elected, whatever the state of the nodes. */
+    /** Without availability nothing commits and no leader is elected, whatever the state of the nodes. */
     public void setAvailable(boolean isAvailable) {
         available = isAvailable;
     }
@@ -102,7 +102,7 @@ public final class SimulatedQuorum {
         unknownOutcomeProbability = probability;
     }
 
-    /** Elects a random member at once. The former leader learns of it within two seconds. */
+    /** Elects a random member at once. The former leader is notified within two seconds. */
     public void changeLeader() {
         removeLeader();
         List<SimulatedConsensusLog> candidates = membersByNodeName.values().stream()

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The incidents that can lose records or need an operator. Clients and the other faults go on meanwhile, except those
- * that destroy data, so that {@link SurvivalCheck} knows every destruction. Each returns when the cluster has recovered.
+ * that destroy data, so that {@link SurvivalCheck} observes every loss. Each returns when the cluster has recovered.
  */
 public final class Disasters {
     private static final Logger LOG = LoggerFactory.getLogger(Disasters.class);
@@ -297,7 +297,7 @@ public final class Disasters {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** A restore may omit a partition that no broker has heard of. Clients wait for it, so it is created again. */
+    /** A restore may omit a partition that no broker's metadata has contained. Clients wait for it, so it is created again. */
     private void recreateEmptyPartitions() {
         if (cluster.isHealthy()
                 && workload.getExistingPartitions().size()

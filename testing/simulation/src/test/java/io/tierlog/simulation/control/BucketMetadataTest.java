@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The active controller's care for the marker, the probes and the snapshots. */
+/** The active controller's maintenance of the marker, the probes and the snapshots. */
 class BucketMetadataTest {
     private final ControlPlane cluster = new ControlPlane(1, 3, 3);
     private final Simulation simulation = cluster.simulation;
@@ -113,7 +113,7 @@ class BucketMetadataTest {
         }
     }
 
-    /** Returns what a broker knows of the active controller's problem, or an empty string. */
+    /** Returns the active controller's problem as a broker reports it, or an empty string. */
     private String fetchBucketProblem() {
         return simulation.await(cluster.brokers.get(1).client.describeControllers()).stream()
                 .map(ControllerStatus::problem)

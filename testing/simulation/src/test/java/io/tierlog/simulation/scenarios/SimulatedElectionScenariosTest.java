@@ -28,7 +28,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
         store.setOutage(true);
         secondFollower.getNode().crash();
         simulation.runUntil(() -> getState().isr().size() == 2);
-        long committedOffset = commitWithoutTelling(firstFollower);
+        long committedOffset = commitWithoutNotifying(firstFollower);
 
         firstFollower.getNode().losePower(PowerLossMode.LOSE_ALL);
         restartBroker(firstFollower);
@@ -53,7 +53,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
         network.partition(leader.getNode(), laggingReplica.getNode());
         network.resetConnections(leader.getNode(), laggingReplica.getNode());
         simulation.runUntil(() -> !isIsrMember(laggingReplica));
-        long committedOffset = commitWithoutTelling(firstFollower);
+        long committedOffset = commitWithoutNotifying(firstFollower);
         long oldHighWatermark = getLog(firstFollower).getHighWatermark();
 
         leader.getNode().losePower();
@@ -71,7 +71,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT)
-    void distrustsAnEmptyDiskWithAKnownBrokerId() {
+    void neverElectsAnEmptyDiskWithAKnownBrokerId() {
         startCluster();
         store.setOutage(true);
         SimulatedBroker joiningBroker = secondFollower;
@@ -279,7 +279,7 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     }
 
     /** Commits one batch, cuts the link before {@code follower} learns of the commit, and returns the end offset. */
-    private long commitWithoutTelling(SimulatedBroker follower) {
+    private long commitWithoutNotifying(SimulatedBroker follower) {
         simulation.runFor(Duration.ofSeconds(1));
         long previousEndOffset = getLog(follower).getEndOffset();
         producer.sendBatch();

@@ -2,13 +2,7 @@ package io.tierlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
-import io.tierlog.broker.write.AppendCallback;
-import io.tierlog.common.RequestException;
-import io.tierlog.simulation.client.TestRecords;
 import java.time.Duration;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -57,33 +51,5 @@ class SimulatedIdempotenceScenariosTest extends SimulatedScenarioFixture {
         assertThat(acceptedCount).as("writes before the expiry").isGreaterThanOrEqualTo(3);
         assertThat(expiredCount).as("writes after the expiry").isPositive();
         verifyHistory();
-    }
-
-    private Errors appendRecord(long producerId, int sequence, long recordId) {
-        byte[] batch = TestRecords.createBatch(producerId, sequence, recordId, 1, new SplittableRandom(recordId));
-        return simulation.await(cluster.connectToBroker(getState().leaderId())
-                .callBroker(
-                        service -> {
-                            CompletableFuture<Errors> result = new CompletableFuture<>();
-                            service.appendBatch(
-                                    partitionId, -1, Unpooled.copiedBuffer(batch), true, 1000, new AppendCallback() {
-                                        @Override
-                                        public void onAppended(
-                                                long baseOffset,
-                                                long logAppendTimeMs,
-                                                long logStartOffset,
-                                                int throttleTimeMs) {
-                                            history.observeRecord(baseOffset, recordId);
-                                            result.complete(Errors.NONE);
-                                        }
-
-                                        @Override
-                                        public void onFailed(RequestException failure) {
-                                            result.complete(failure.getError());
-                                        }
-                                    });
-                            return result;
-                        },
-                        Duration.ofSeconds(2)));
     }
 }

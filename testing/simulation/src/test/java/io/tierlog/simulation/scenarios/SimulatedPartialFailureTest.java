@@ -6,9 +6,11 @@ import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.health.BrokerHealth;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.cluster.SimulatedBroker;
+import io.tierlog.simulation.consensus.SimulatedQuorum;
 import io.tierlog.storage.SegmentSizes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,29 @@ import org.junit.jupiter.api.RepetitionInfo;
 /** Failures that leave a broker's process, and often its heartbeats, running. */
 class SimulatedPartialFailureTest extends SimulatedScenarioFixture {
     private static final Duration CLIENT_REDIRECT_LIMIT = Duration.ofSeconds(15);
+
+    @RepeatedTest(SEED_COUNT)
+    void controllerDoesNotHaltForAnEntryThatItsPredecessorForwardedFirst() {
+        startCluster();
+        SimulatedQuorum quorum = cluster.getControllers().getQuorum();
+        quorum.changeLeader();
+        SimulatedNode successor = quorum.getLeader();
+        network.partitionOneWay(successor, leader.getNode());
+        simulation.runFor(Duration.ofMillis(30));
+
+        successor.setBlockedLoops("consensus"::equals);
+        firstFollower.findReadyBroker().getControllerClient().sendRequest(new ControllerRequest.AllocateProducerIds());
+        simulation.runFor(Duration.ofMillis(30));
+        network.healAll();
+        simulation.runFor(Duration.ofMillis(500));
+        successor.setBlockedLoops(_ -> false);
+
+        assertNever(
+                "the controller halted",
+                Duration.ofSeconds(2),
+                () -> successor.getEnvironment().metrics().getValue("controller_halted") > 0);
+        verifyHistory();
+    }
 
     @RepeatedTest(SEED_COUNT)
     void movesTheLeadershipOfABlockedShardWithinTwoSeconds() {

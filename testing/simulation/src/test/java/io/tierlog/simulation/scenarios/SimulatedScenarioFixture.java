@@ -2,8 +2,11 @@ package io.tierlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.tierlog.broker.fetch.ReadSession;
+import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.simulatedio.SimulatedNetwork;
@@ -15,6 +18,7 @@ import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.PartitionHistory;
 import io.tierlog.simulation.client.SimulatedConsumer;
 import io.tierlog.simulation.client.SimulatedProducer;
+import io.tierlog.simulation.client.TestRecords;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import io.tierlog.storage.LocalLog;
@@ -22,8 +26,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -187,5 +193,33 @@ abstract class SimulatedScenarioFixture {
                         : StoreFault.NONE);
         producer.produceBatches(10);
         return startOffset;
+    }
+
+    Errors appendRecord(long producerId, int sequence, long recordId) {
+        byte[] batch = TestRecords.createBatch(producerId, sequence, recordId, 1, new SplittableRandom(recordId));
+        return simulation.await(cluster.connectToBroker(getState().leaderId())
+                .callBroker(
+                        service -> {
+                            CompletableFuture<Errors> result = new CompletableFuture<>();
+                            service.appendBatch(
+                                    partitionId, -1, Unpooled.copiedBuffer(batch), true, 1000, new AppendCallback() {
+                                        @Override
+                                        public void onAppended(
+                                                long baseOffset,
+                                                long logAppendTimeMs,
+                                                long logStartOffset,
+                                                int throttleTimeMs) {
+                                            history.observeRecord(baseOffset, recordId);
+                                            result.complete(Errors.NONE);
+                                        }
+
+                                        @Override
+                                        public void onFailed(RequestException failure) {
+                                            result.complete(failure.getError());
+                                        }
+                                    });
+                            return result;
+                        },
+                        Duration.ofSeconds(2)));
     }
 }

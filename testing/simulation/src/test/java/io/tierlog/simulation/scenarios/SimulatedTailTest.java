@@ -2,6 +2,7 @@ package io.tierlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.Metrics;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Topic;
@@ -10,6 +11,7 @@ import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
+import io.tierlog.simulation.client.PartitionHistory;
 import io.tierlog.simulation.client.SimulatedCommitter;
 import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -20,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -44,6 +49,32 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
 
         assertThat(recoverPartition().startOffset()).isGreaterThanOrEqualTo(requiredEndOffset);
         producer.stopProducing();
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void copiesSegmentBlocksUnderLoadWithinTheSameRecoveryPoint() {
+        startCluster();
+        producer.startProducing(Duration.ofMillis(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        Metrics metrics = leader.getNode().getEnvironment().metrics();
+        double tailBytes = metrics.getValue("tail_compressed_bytes_total");
+        double segmentBytes = metrics.getValue("segment_compressed_bytes_total");
+
+        for (int sampleIndex = 0; sampleIndex < 40; sampleIndex++) {
+            simulation.runFor(Duration.ofMillis(50));
+            assertThat(getRecoveryPoint()).isLessThan(Duration.ofSeconds(1));
+        }
+        assertThat(metrics.getValue("tail_compressed_bytes_total") - tailBytes)
+                .isLessThan((metrics.getValue("segment_compressed_bytes_total") - segmentBytes) / 4);
+
+        // No block follows the last batches.
+        producer.stopProducing();
+        simulation.runUntil(producer::isIdle);
+        long endOffset = getCommittedEndOffset();
+        simulation.runFor(Duration.ofMillis(1_500));
+        eraseBrokers(false);
+        assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
         verifyHistory();
     }
 
@@ -94,15 +125,11 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
     @RepeatedTest(SEED_COUNT)
     void repairsDisksThatAreRolledBackJustAfterARemoteAcknowledgement() {
         startWithRemoteAcknowledgements();
-        List<SimulatedDisk.Snapshot> oldDisks = cluster.getBrokers().stream()
-                .map(broker -> broker.getNode().getDisk().takeSnapshot())
-                .toList();
+        List<SimulatedDisk.Snapshot> oldDisks = copyDisks();
         producer.produceBatches(1);
         long endOffset = getCommittedEndOffset();
 
-        cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
-        cluster.getBrokers()
-                .forEach(broker -> broker.getNode().getDisk().restoreSnapshot(oldDisks.get(broker.getBrokerId() - 1)));
+        rollBackDisks(oldDisks);
         store.setOutage(true);
         cluster.startAllNodes();
         simulation.runUntil(() -> !getState().hasWritableLeader());
@@ -116,22 +143,103 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         verifyHistory();
     }
 
+    @RepeatedTest(SEED_COUNT / 2)
+    void detectsRolledBackDisksThatTheMetadataCannotExpose(RepetitionInfo repetition) {
+        startCluster();
+        rollBackCommitsWithoutQuorum();
+        long endOffset = getCommittedEndOffset();
+        if (repetition.getCurrentRepetition() % 2 == 0) {
+            new Operator(cluster, checker).restoreControllers();
+        }
+        cluster.startAllNodes();
+
+        assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void electsRestartedReplicasDuringAStoreOutage() {
+        startCluster();
+        cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
+        store.setOutage(true);
+        cluster.startAllNodes();
+
+        producer.sendBatch();
+        simulation.runUntil(producer::isIdle, Duration.ofSeconds(6));
+
+        store.setOutage(false);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(countReplacedTails()).isZero();
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void reportsRolledBackDisksThatWereElectedDuringAStoreOutage() {
+        startCluster();
+        // The invariant checker would reject the loss, so it does not observe this partition.
+        partitionId = cluster.createTopic("unchecked", 1, Map.of()).getFirst();
+        producer = new SimulatedProducer(cluster, new PartitionHistory(partitionId), true);
+        producer.produceBatches(1);
+        rollBackCommitsWithoutQuorum();
+        store.setOutage(true);
+        cluster.startAllNodes();
+        simulation.runFor(Duration.ofSeconds(6));
+
+        store.setOutage(false);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(countReplacedTails()).isOne();
+    }
+
+    /** The batches that follow the lost one are in a surviving object, or are lost too and written again after the recovery. */
+    @RepeatedTest(SEED_COUNT / 2)
+    void reportsNoLostBatchAsADuplicate(RepetitionInfo repetition) {
+        boolean keepsLaterObject = repetition.getCurrentRepetition() % 2 == 0;
+        startCluster();
+        long producerId = simulation
+                        .await(cluster.sendToController(new ControllerRequest.AllocateProducerIds()))
+                        .firstId()
+                + 500;
+        cluster.flushPartition(partitionId, false);
+        long firstRecordId = history.allocateRecordIds(41);
+        IntFunction<Errors> appender = sequence -> appendRecord(producerId, sequence, firstRecordId + sequence);
+        assertThat(appender.apply(0)).isEqualTo(Errors.NONE);
+        long lostOffset = getCommittedEndOffset();
+        refuseTailAndSegment(lostOffset);
+        // The uploads begin only after the first batches have left the producer state.
+        cluster.getControllers().getQuorum().setAvailable(false);
+        closeSegment();
+        for (IntStream sequences : List.of(IntStream.of(1), IntStream.range(2, 40))) {
+            assertThat(sequences.mapToObj(appender)).containsOnly(Errors.NONE);
+            if (keepsLaterObject) {
+                closeSegment();
+            }
+        }
+        cluster.getControllers().clearFaults();
+        simulation.runFor(Duration.ofSeconds(20));
+        eraseBrokers(true);
+        store.clearFaults();
+        recoverPartition();
+        cluster.waitUntilHealthy();
+        assertThat(getRemoteLog().gaps())
+                .hasSize(keepsLaterObject ? 2 : 1)
+                .anyMatch(gap -> gap.containsOffset(lostOffset));
+
+        assertThat(Stream.generate(() -> appender.apply(40)).limit(2)).endsWith(Errors.NONE);
+
+        assertThat(appender.apply(1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
     @RepeatedTest(SEED_COUNT)
     void refusesTheRetryOfABatchThatIsLostBelowASurvivingObject() {
         startWithRemoteAcknowledgements();
         cluster.flushPartition(partitionId, false);
         long lostOffset = getCommittedEndOffset();
-        store.setFaultInjector(call -> {
-            ObjectKeys.ParsedKey key = ObjectKeys.parseKey(call.key());
-            boolean isRefused =
-                    key == null ? call.key().startsWith("tail/") : key.upload().startOffset() == lostOffset;
-            return isRefused ? StoreFault.UNAVAILABLE : StoreFault.NONE;
-        });
+        refuseTailAndSegment(lostOffset);
         for (int index = 0; index < 2; index++) {
             producer.sendBatch();
             simulation.runFor(Duration.ofMillis(200));
-            cluster.callLeader(partitionId, service -> service.flushPartition(partitionId, false, 1_000));
-            simulation.runFor(Duration.ofMillis(200));
+            closeSegment();
         }
         long endOffset = getCommittedEndOffset();
 
@@ -343,6 +451,50 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
                         && Stream.of(prefixes).anyMatch(call.key()::startsWith)
                 ? StoreFault.UNAVAILABLE
                 : StoreFault.NONE);
+    }
+
+    private void refuseTailAndSegment(long startOffset) {
+        store.setFaultInjector(call -> {
+            ObjectKeys.ParsedKey key = ObjectKeys.parseKey(call.key());
+            boolean isRefused =
+                    key == null ? call.key().startsWith("tail/") : key.upload().startOffset() == startOffset;
+            return isRefused ? StoreFault.UNAVAILABLE : StoreFault.NONE;
+        });
+    }
+
+    private void closeSegment() {
+        cluster.callLeader(partitionId, service -> service.flushPartition(partitionId, false, 1_000));
+        simulation.runFor(Duration.ofMillis(200));
+    }
+
+    private List<SimulatedDisk.Snapshot> copyDisks() {
+        return cluster.getBrokers().stream()
+                .map(broker -> broker.getNode().getDisk().takeSnapshot())
+                .toList();
+    }
+
+    private void rollBackDisks(List<SimulatedDisk.Snapshot> oldDisks) {
+        cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
+        cluster.getBrokers()
+                .forEach(broker -> broker.getNode().getDisk().restoreSnapshot(oldDisks.get(broker.getBrokerId() - 1)));
+    }
+
+    /** Commits batches that only tail objects show afterwards. The brokers stay stopped. */
+    private void rollBackCommitsWithoutQuorum() {
+        simulation.runFor(Duration.ofSeconds(5));
+        List<SimulatedDisk.Snapshot> oldDisks = copyDisks();
+        cluster.getControllers().getQuorum().setAvailable(false);
+        simulation.runFor(RECOVERY_POINT);
+        producer.produceBatches(5);
+        simulation.runFor(RECOVERY_POINT);
+        rollBackDisks(oldDisks);
+        cluster.getControllers().clearFaults();
+    }
+
+    private double countReplacedTails() {
+        return cluster.getControllers().getNodes().stream()
+                .mapToDouble(node -> node.getEnvironment().metrics().getValue("controller_replaced_tails_total"))
+                .sum();
     }
 
     private void changeSetting(String name, String value) {

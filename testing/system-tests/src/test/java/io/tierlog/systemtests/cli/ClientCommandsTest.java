@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The commands that talk to a running cluster. */
+/** The commands that connect to a running cluster. */
 class ClientCommandsTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();

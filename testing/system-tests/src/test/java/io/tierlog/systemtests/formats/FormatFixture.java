@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
@@ -29,10 +30,45 @@ final class FormatFixture {
     static final OffsetAndMetadata COMMITTED_OFFSET = new OffsetAndMetadata(42, "metadata");
     static final String HEADER_KEY = "source";
 
+    // The following exist from feature level 2 on.
+
+    /** Only in the bucket. Each transaction has one record, its number, and ends in the following segment. */
+    static final TopicPartition REMOTE_TRANSACTIONS = new TopicPartition("remote-transactions", 0);
+
+    /** The same transactions in an open segment, followed by one that was open at the SIGKILL. */
+    static final TopicPartition LOCAL_TRANSACTIONS = new TopicPartition("local-transactions", 0);
+
+    /** The key of a record is its offset modulo {@link #COMPACTED_KEY_COUNT}, and the value its offset. */
+    static final TopicPartition COMPACTED_PARTITION = new TopicPartition("compacted", 0);
+
+    /** Its topic is deleted, and can be undeleted. */
+    static final TopicPartition DELETED_PARTITION = new TopicPartition("deleted", 0);
+
+    static final String TRANSACTIONAL_ID = "invoices";
+    static final int TRANSACTION_COUNT = 60;
+    static final int COMPACTED_KEY_COUNT = 10;
+
+    /** Covers all of {@link #LOCAL_PARTITION}. */
+    static final String HOLD_NAME = "case-17";
+
     /** One record; {@code header} is the value of {@link #HEADER_KEY}. */
     record Event(long offset, long timestampMs, String key, String value, String header) {}
 
     private FormatFixture() {}
+
+    /** Returns the file names, oldest release first. */
+    static List<String> listArchives() {
+        return Stream.of(DIRECTORY.toFile().list()).sorted().toList();
+    }
+
+    static void unpackArchive(String archive, Path outputDirectory) throws Exception {
+        Programs.runProgram("", "tar", "-xzf", DIRECTORY.resolve(archive).toString(), "-C", outputDirectory.toString())
+                .requireSuccess();
+    }
+
+    static boolean isCommitted(int transactionNumber) {
+        return transactionNumber % 3 != 1;
+    }
 
     /** Returns the records of the offsets {@code [startOffset, endOffset)}. */
     static List<Event> createEvents(TopicPartition partition, int startOffset, int endOffset) {

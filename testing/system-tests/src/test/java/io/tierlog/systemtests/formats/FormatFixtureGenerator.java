@@ -5,13 +5,9 @@ import static io.tierlog.systemtests.formats.FormatFixture.RECORD_COUNT;
 import static io.tierlog.systemtests.formats.FormatFixture.REMOTE_PARTITION;
 
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.common.Metrics;
-import io.tierlog.controller.bucket.MetadataBucket;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.runtime.system.SpaceReserve;
 import io.tierlog.systemtests.formats.FormatFixture.Event;
+import io.tierlog.systemtests.harness.BucketSnapshots;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
@@ -21,12 +17,15 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -48,18 +47,31 @@ class FormatFixtureGenerator {
         clients = cluster.start();
         restoreController();
         writeRemotePartition();
+        writeCompactedPartition();
+        writeDeletedPartition();
+        var transactionalProducer = writeTransactions();
 
         createTopic(LOCAL_PARTITION, "-1");
         produceEvents(LOCAL_PARTITION, 0, 100, "none");
         clients.flushTopic(LOCAL_PARTITION.topic());
+        createHold();
+        writeAuditObject();
         produceEvents(LOCAL_PARTITION, 100, 150, "zstd");
         // A graceful stop writes a checkpoint, and the start begins a leader epoch.
         cluster.stopNodes(BROKER);
         cluster.startNodes(BROKER);
         commitOffset();
-        waitForSnapshot(image -> image.getTopic(LOCAL_PARTITION.topic()) != null);
+        BucketSnapshots.waitForSnapshot(
+                cluster, "is current", image -> image.getTopic(LOCAL_PARTITION.topic()) != null);
+        transactionalProducer.beginTransaction();
+        transactionalProducer
+                .send(new ProducerRecord<>(FormatFixture.LOCAL_TRANSACTIONS.topic(), "open"))
+                .get();
         produceEvents(LOCAL_PARTITION, 150, RECORD_COUNT, "none");
+        // After the recovery point of 2 s, tail objects have these records.
+        Thread.sleep(3000);
         cluster.killNodes();
+        transactionalProducer.close(Duration.ZERO);
 
         Files.createDirectories(FormatFixture.DIRECTORY);
         Programs.runProgram(
@@ -84,7 +96,7 @@ class FormatFixtureGenerator {
 
     /** A restore is the quickest way to a generation claim and to a Raft snapshot. */
     private void restoreController() throws Exception {
-        waitForSnapshot(_ -> true);
+        BucketSnapshots.waitForSnapshot(cluster, "is current", _ -> true);
         cluster.stopNodes(BROKER);
         cluster.eraseNodes(CONTROLLER);
         Programs.runTierlog("restore", "--directory=" + cluster.getDirectory().getPath())
@@ -106,13 +118,92 @@ class FormatFixtureGenerator {
                         Map.of(REMOTE_PARTITION, RecordsToDelete.beforeOffset(FormatFixture.REMOTE_START_OFFSET)))
                 .all()
                 .get();
-        waitForSnapshot(image -> {
+        BucketSnapshots.waitForSnapshot(cluster, "is current", image -> {
             var remoteLog = image.getTopic(REMOTE_PARTITION.topic())
                     .partitions()
                     .getFirst()
                     .remoteLog();
             return !remoteLog.pages().isEmpty() && remoteLog.logStartOffset() == FormatFixture.REMOTE_START_OFFSET;
         });
+    }
+
+    private void writeCompactedPartition() throws Exception {
+        TopicPartition partition = FormatFixture.COMPACTED_PARTITION;
+        clients.createTopic(new NewTopic(partition.topic(), 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+        try (var producer = clients.createProducer(Map.of())) {
+            for (int offset = 0; offset < RECORD_COUNT; offset++) {
+                producer.send(new ProducerRecord<>(
+                                partition.topic(),
+                                Integer.toString(offset % FormatFixture.COMPACTED_KEY_COUNT),
+                                Integer.toString(offset)))
+                        .get();
+            }
+        }
+        clients.flushTopic(partition.topic());
+        Conditions.waitUntil(
+                "the partition is compacted",
+                () -> clients.readPartition(partition).size() == FormatFixture.COMPACTED_KEY_COUNT);
+    }
+
+    private void writeDeletedPartition() throws Exception {
+        TopicPartition partition = FormatFixture.DELETED_PARTITION;
+        createTopic(partition, "1");
+        produceEvents(partition, 0, RECORD_COUNT, "none");
+        clients.flushTopic(partition.topic());
+        clients.getAdmin().deleteTopics(List.of(partition.topic())).all().get();
+    }
+
+    /** Returns the producer, which the caller closes. */
+    private KafkaProducer<String, String> writeTransactions() throws Exception {
+        createTopic(FormatFixture.REMOTE_TRANSACTIONS, "1");
+        createTopic(FormatFixture.LOCAL_TRANSACTIONS, "-1");
+        String remoteTopic = FormatFixture.REMOTE_TRANSACTIONS.topic();
+        var producer = clients.createProducer(Map.of("transactional.id", FormatFixture.TRANSACTIONAL_ID));
+        producer.initTransactions();
+        for (int number = 0; number < FormatFixture.TRANSACTION_COUNT; number++) {
+            producer.beginTransaction();
+            for (String topic : List.of(remoteTopic, FormatFixture.LOCAL_TRANSACTIONS.topic())) {
+                producer.send(new ProducerRecord<>(topic, Integer.toString(number)))
+                        .get();
+            }
+            clients.flushTopic(remoteTopic);
+            if (FormatFixture.isCommitted(number)) {
+                producer.commitTransaction();
+            } else {
+                producer.abortTransaction();
+            }
+        }
+        Conditions.waitUntil(
+                "the last marker is written",
+                () -> clients.getOffset(FormatFixture.REMOTE_TRANSACTIONS, OffsetSpec.latest())
+                        == 2 * FormatFixture.TRANSACTION_COUNT);
+        clients.flushAndEvict(remoteTopic);
+        return producer;
+    }
+
+    private void createHold() throws Exception {
+        cluster.runCommand(
+                        "hold",
+                        "create",
+                        "--topic=" + LOCAL_PARTITION.topic(),
+                        "--from=0",
+                        "--name=" + FormatFixture.HOLD_NAME)
+                .requireSuccess();
+    }
+
+    /** Each quota is an audit event, and an object has at least 256. */
+    private void writeAuditObject() throws Exception {
+        for (int index = 0; index < 256; index++) {
+            clients.getAdmin()
+                    .alterClientQuotas(List.of(new ClientQuotaAlteration(
+                            new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "client-" + index % 2)),
+                            List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", 1e6 + index)))))
+                    .all()
+                    .get();
+        }
+        Conditions.waitUntil(
+                "the bucket has an audit object",
+                () -> !cluster.listObjects("audit/").isEmpty());
     }
 
     /** A static member stays in its group when it closes, so the offset outlasts the offset retention. */
@@ -160,17 +251,5 @@ class FormatFixtureGenerator {
                 event.value(),
                 List.of(new RecordHeader(
                         FormatFixture.HEADER_KEY, event.header().getBytes(StandardCharsets.UTF_8))));
-    }
-
-    private void waitForSnapshot(Predicate<MetadataImage> condition) throws Exception {
-        try (ObjectStore store =
-                new S3ObjectStore(TestCluster.createS3Config(cluster.getDirectStoreEndpoint()), new Metrics())) {
-            MetadataBucket bucket = new MetadataBucket(store);
-            Conditions.waitUntil(
-                    "the bucket has a current snapshot",
-                    () -> condition.test(bucket.loadNewestSnapshot(
-                                    bucket.listClusterIds().get().getFirst())
-                            .get()));
-        }
     }
 }

@@ -18,6 +18,7 @@ import io.tierlog.systemtests.harness.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -30,7 +31,13 @@ class StoredDataTest {
     final TestCluster cluster = new TestCluster();
 
     static List<String> listArchives() {
-        return List.of(FormatFixture.DIRECTORY.toFile().list());
+        return FormatFixture.listArchives();
+    }
+
+    static List<String> listArchivesFromLevel2() {
+        return listArchives().stream()
+                .filter(archive -> !archive.startsWith("0.1.0"))
+                .toList();
     }
 
     @ParameterizedTest
@@ -46,11 +53,7 @@ class StoredDataTest {
         cluster.getStoreFaults().setRules();
         assertThat(readEvents(REMOTE_PARTITION))
                 .isEqualTo(FormatFixture.createEvents(REMOTE_PARTITION, REMOTE_START_OFFSET, RECORD_COUNT));
-        assertThat(clients.getAdmin()
-                        .listConsumerGroupOffsets(FormatFixture.GROUP_ID)
-                        .partitionsToOffsetAndMetadata()
-                        .get())
-                .isEqualTo(Map.of(LOCAL_PARTITION, FormatFixture.COMMITTED_OFFSET));
+        assertCommittedOffset();
 
         for (TopicPartition partition : List.of(LOCAL_PARTITION, REMOTE_PARTITION)) {
             assertThat(clients.produceValues(partition, List.of("new"))).containsExactly((long) RECORD_COUNT);
@@ -62,11 +65,7 @@ class StoredDataTest {
     @ParameterizedTest
     @MethodSource("listArchives")
     void restoresTheUploadedRecordsFromTheBucketAlone(String archive) throws Exception {
-        unpackArchive(archive);
-        cluster.eraseNodes();
-        Programs.runTierlog("restore", "--directory=" + cluster.getDirectory().getPath())
-                .requireSuccess();
-        cluster.startNodes();
+        restoreFromBucket(archive);
         TestClients clients = cluster.getClients();
         Conditions.waitUntil(
                 "the partition is read-only",
@@ -80,20 +79,91 @@ class StoredDataTest {
                 .isEqualTo(FormatFixture.createEvents(REMOTE_PARTITION, REMOTE_START_OFFSET, RECORD_COUNT));
     }
 
+    @ParameterizedTest
+    @MethodSource("listArchivesFromLevel2")
+    void keepsTransactionsCompactionHoldsAndAuditEvents(String archive) throws Exception {
+        unpackArchive(archive);
+        cluster.startNodes();
+        // This aborts the transaction that was open.
+        try (var producer =
+                cluster.getClients().createProducer(Map.of("transactional.id", FormatFixture.TRANSACTIONAL_ID))) {
+            producer.initTransactions();
+        }
+        assertLevel2Contents();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchivesFromLevel2")
+    void recoversTheTailObjectsFromTheBucketAlone(String archive) throws Exception {
+        restoreFromBucket(archive);
+        Conditions.waitUntil("every partition accepts writes", () -> {
+            cluster.runCommand("partition", "recover", "--all", "--accept-data-loss");
+            return cluster
+                    .getClients()
+                    .getOperatorClient()
+                    .sendRequest(new OperatorRequest.DescribeCluster())
+                    .topics()
+                    .stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .allMatch(partition -> partition.leaderId() >= 0 && !partition.readOnly());
+        });
+        assertThat(readEvents(LOCAL_PARTITION)).isEqualTo(FormatFixture.createEvents(LOCAL_PARTITION, 0, RECORD_COUNT));
+        assertCommittedOffset();
+        assertLevel2Contents();
+    }
+
+    private void assertCommittedOffset() throws Exception {
+        assertThat(cluster.getClients()
+                        .getAdmin()
+                        .listConsumerGroupOffsets(FormatFixture.GROUP_ID)
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .isEqualTo(Map.of(LOCAL_PARTITION, FormatFixture.COMMITTED_OFFSET));
+    }
+
+    private void assertLevel2Contents() throws Exception {
+        List<String> committedValues = IntStream.range(0, FormatFixture.TRANSACTION_COUNT)
+                .filter(FormatFixture::isCommitted)
+                .mapToObj(Integer::toString)
+                .toList();
+        assertThat(readCommittedValues(FormatFixture.REMOTE_TRANSACTIONS)).isEqualTo(committedValues);
+        assertThat(readCommittedValues(FormatFixture.LOCAL_TRANSACTIONS)).isEqualTo(committedValues);
+        assertThat(cluster.getClients().readValues(FormatFixture.COMPACTED_PARTITION))
+                .isEqualTo(IntStream.range(RECORD_COUNT - FormatFixture.COMPACTED_KEY_COUNT, RECORD_COUNT)
+                        .mapToObj(Integer::toString)
+                        .toList());
+        assertThat(cluster.runCommand("hold", "list").requireSuccess().stdout()).contains(FormatFixture.HOLD_NAME);
+        assertThat(cluster.runCommand("audit").requireSuccess().stdout()).contains("CreateHold", "DeleteTopic");
+        cluster.runCommand("topic", "undelete", "--topic=" + FormatFixture.DELETED_PARTITION.topic())
+                .requireSuccess();
+        assertThat(readEvents(FormatFixture.DELETED_PARTITION))
+                .isEqualTo(FormatFixture.createEvents(FormatFixture.DELETED_PARTITION, 0, RECORD_COUNT));
+        cluster.runCommand("verify").requireSuccess();
+    }
+
+    /** Waits for the end of each open transaction. */
+    private List<String> readCommittedValues(TopicPartition partition) throws Exception {
+        try (var clients =
+                new TestClients(cluster.getBootstrapServers(), Map.of("isolation.level", "read_committed"))) {
+            return clients.readValues(partition);
+        }
+    }
+
+    private void restoreFromBucket(String archive) throws Exception {
+        unpackArchive(archive);
+        cluster.eraseNodes();
+        Programs.runTierlog("restore", "--directory=" + cluster.getDirectory().getPath())
+                .requireSuccess();
+        cluster.startNodes();
+    }
+
     private void unpackArchive(String archive) throws Exception {
         cluster.getDirectory()
                 .configureCluster(
                         new ClusterLayout(1, 1, cluster.getBasePort(), null, TestCluster.BUCKET, List.of()),
                         FormatFixture.NODE_SETTINGS);
         cluster.eraseNodes();
-        Programs.runProgram(
-                        "",
-                        "tar",
-                        "-xzf",
-                        FormatFixture.DIRECTORY.resolve(archive).toString(),
-                        "-C",
-                        cluster.getDirectory().getPath().toString())
-                .requireSuccess();
+        FormatFixture.unpackArchive(archive, cluster.getDirectory().getPath());
     }
 
     private List<Event> readEvents(TopicPartition partition) throws Exception {

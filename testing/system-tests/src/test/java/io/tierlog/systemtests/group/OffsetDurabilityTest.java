@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.common.Metrics;
-import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.metadata.Topic;
-import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.systemtests.harness.BucketSnapshots;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
@@ -63,17 +60,7 @@ class OffsetDurabilityTest {
 
     @Test
     void keepsOffsetsWhenClusterIsRestoredFromBucket() throws Exception {
-        try (ObjectStore store =
-                new S3ObjectStore(TestCluster.createS3Config(cluster.getDirectStoreEndpoint()), new Metrics())) {
-            MetadataBucket bucket = new MetadataBucket(store);
-            Conditions.waitUntil(
-                    "a snapshot in the bucket has the offsets topic",
-                    () -> bucket.loadNewestSnapshot(
-                                            bucket.listClusterIds().get().getFirst())
-                                    .get()
-                                    .getTopic(Topic.OFFSETS_TOPIC_NAME)
-                            != null);
-        }
+        BucketSnapshots.waitForTopic(cluster, Topic.OFFSETS_TOPIC_NAME);
         clients.flushTopic(Topic.OFFSETS_TOPIC_NAME);
         cluster.eraseNodes();
         Programs.runTierlog(

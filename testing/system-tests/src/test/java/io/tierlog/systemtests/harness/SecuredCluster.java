@@ -1,5 +1,7 @@
 package io.tierlog.systemtests.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -101,6 +103,13 @@ public record SecuredCluster(TestCluster cluster, TestAuthority authority, TestC
     public RawConnection openConnection() throws IOException {
         Endpoint address = cluster.getLayout().getAddress(NodeName.nameBroker(1));
         return new RawConnection(createTlsContext().getSocketFactory().createSocket(address.host(), address.port()));
+    }
+
+    /** Opens a connection to broker 1 on which {@code userName} is logged in. */
+    public RawConnection openSession(String userName) throws IOException {
+        RawConnection connection = openConnection();
+        assertThat(logIn(connection, userName, PASSWORD)).isEqualTo(Errors.NONE);
+        return connection;
     }
 
     /** Sends a PLAIN login, and returns its error. */

@@ -78,6 +78,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     private final Map<String, String> settings = new HashMap<>();
     private final Map<String, String> environment = new HashMap<>(System.getenv());
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final List<String> commandOptions = new ArrayList<>();
     private int brokerCount = 3;
     private int controllerCount = 3;
     private int readerCount;
@@ -121,6 +122,11 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     public TestCluster setEnvironmentVariable(String name, String value) {
         environment.put(name, value);
         return this;
+    }
+
+    /** Appends {@code option} to each later {@link #runCommand}. */
+    public void addCommandOption(String option) {
+        commandOptions.add(option);
     }
 
     /** Uses the nodes of a running S3 service that has {@link #BUCKET} and accepts {@link #ACCESS_KEY_ID}. */
@@ -241,6 +247,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
             throws IOException, InterruptedException {
         ProcessBuilder builder = Programs.createTierlogProcess(arguments);
         builder.command().add("--bootstrap-server=" + getBootstrapServers());
+        builder.command().addAll(commandOptions);
         return Programs.runProgram(builder, stdin);
     }
 

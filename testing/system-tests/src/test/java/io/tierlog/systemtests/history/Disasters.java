@@ -1,5 +1,7 @@
 package io.tierlog.systemtests.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.cli.cluster.NodeName.Kind;
@@ -25,9 +27,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.utils.Utils;
@@ -143,6 +147,48 @@ final class Disasters {
         recoverPartitions(startNanos);
     }
 
+    /** Recovers without any disk while the bucket lacks the tail. One disk then returns, and must export its records inside the gap. */
+    void exportFromLateDisk(NodeName[] brokers) throws Exception {
+        target.waitForRecovery();
+        Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
+        TopicPartition partition = recorder.getPartitions().getFirst();
+        NodeName leader = cluster.getClients().findLeader(partition);
+        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET).withUriPattern("/(data|tail)/"));
+        Thread.sleep(3000);
+        long startNanos = recorder.getTimeNanos();
+        long committedEndOffset = cluster.getClients().getOffset(partition, OffsetSpec.latest());
+        cluster.killNodes(brokers);
+        Path lateDisk = target.copyDisk(leader, "late-data");
+        cluster.eraseNodes(brokers);
+        cluster.getStoreFaults().setRules();
+        recordSurvivors(partitionIndexes, brokers);
+        target.startNodes(brokers);
+        recoverPartitions(startNanos);
+
+        cluster.killNodes(leader);
+        target.replaceDisk(leader, lateDisk);
+        target.startNodes(leader);
+        target.waitForRecovery();
+        long gapStartOffset = cluster.getClients()
+                .describePartition(partition)
+                .gaps()
+                .getLast()
+                .startOffset();
+        assertThat(gapStartOffset).isLessThan(committedEndOffset);
+        JsonNode records = cluster.runCommand(
+                        "partition",
+                        "export",
+                        "--topic=" + partition.topic(),
+                        "--partition=" + partition.partition(),
+                        "--json")
+                .requireSuccess()
+                .parseJson();
+        assertThat(records.findValues("offset").stream().map(JsonNode::asLong))
+                .containsAll(LongStream.range(gapStartOffset, committedEndOffset)
+                        .boxed()
+                        .toList());
+    }
+
     /** Returns every broker with a copy of its disk that is some seconds old, and recovers the partitions. */
     void rollBackDisks(NodeName[] brokers) throws Exception {
         cluster.killNodes(brokers);
@@ -169,6 +215,10 @@ final class Disasters {
     /** Runs {@code change} while no snapshot reaches the bucket, and then loses the controllers. Nothing may be lost. */
     void restoreControllers(RandomFaults.Step change) throws Exception {
         target.waitForRecovery();
+        if (hasRemoteAcknowledgements) {
+            // A remote acknowledgement would wait for the store.
+            setRemoteAcknowledgements(false);
+        }
         cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET).withMethod("PUT"));
         change.runStep();
         target.waitForRecovery();
@@ -180,6 +230,9 @@ final class Disasters {
         target.excludeTimeSince(startNanos);
         target.waitForRecovery();
         cluster.runCommand("enable-deletion").requireSuccess();
+        if (hasRemoteAcknowledgements) {
+            setRemoteAcknowledgements(true);
+        }
     }
 
     /** Erases the disks of all controllers and brokers at once, restores the cluster and recovers the partitions. */
@@ -218,33 +271,43 @@ final class Disasters {
 
     /** Sets {@code remote.ack.enable} on the transactions' topics and on the topic whose segments close least often, and returns the latter's first partition. */
     private TopicPartition enableRemoteAcknowledgements() throws Exception {
-        List<TopicPartition> partitions = recorder.getPartitions().stream()
-                .filter(partition -> partition.topic().endsWith("-cached"))
-                .toList();
+        List<TopicPartition> partitions = listCachedPartitions();
         if (!hasRemoteAcknowledgements) {
             hasRemoteAcknowledgements = true;
-            for (String topic : Stream.concat(
-                            partitions.stream(), recorder.getPartitions(Event.Workload.TRANSACTIONAL).stream())
-                    .map(TopicPartition::topic)
-                    .distinct()
-                    .toList()) {
-                cluster.getClients()
-                        .getAdmin()
-                        .incrementalAlterConfigs(Map.of(
-                                new ConfigResource(ConfigResource.Type.TOPIC, topic),
-                                List.of(new AlterConfigOp(
-                                        new ConfigEntry("remote.ack.enable", "true"), AlterConfigOp.OpType.SET))))
-                        .all()
-                        .get();
-                // Each leader applies a later entry of the metadata log before its flush ends.
-                recorder.waitForWrites();
-                cluster.getClients().flushTopic(topic);
-            }
+            setRemoteAcknowledgements(true);
             recorder.writeEvent(new Event.TransactionRemoteAckStart());
             partitions.forEach(partition -> recorder.writeEvent(
                     new Event.RemoteAckStart(recorder.getPartitions().indexOf(partition), recorder.getTimeNanos())));
         }
         return partitions.getFirst();
+    }
+
+    /** Returns when the records that were acknowledged under the earlier setting are in the bucket. */
+    private void setRemoteAcknowledgements(boolean enabled) throws Exception {
+        for (String topic : Stream.concat(
+                        listCachedPartitions().stream(), recorder.getPartitions(Event.Workload.TRANSACTIONAL).stream())
+                .map(TopicPartition::topic)
+                .distinct()
+                .toList()) {
+            cluster.getClients()
+                    .getAdmin()
+                    .incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("remote.ack.enable", Boolean.toString(enabled)),
+                                    AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+            // Each leader applies a later entry of the metadata log before its flush ends.
+            recorder.waitForWrites();
+            cluster.getClients().flushTopic(topic);
+        }
+    }
+
+    private List<TopicPartition> listCachedPartitions() {
+        return recorder.getPartitions().stream()
+                .filter(partition -> partition.topic().endsWith("-cached"))
+                .toList();
     }
 
     private void recordSurvivors(Map<PartitionId, Integer> partitionIndexes, NodeName[] brokers) throws Exception {

@@ -47,10 +47,13 @@ abstract class HistoryFixture {
         Map<String, String> unauthorizedProperties = null;
         if (Boolean.getBoolean("history.secured")) {
             SecuredCluster secured = SecuredCluster.start(cluster);
+            cluster.addCommandOption("--node-config="
+                    + cluster.getDirectory().getNode(NodeName.nameBroker(1)).getConfigFile());
             clientProperties = createUser(secured, "recorder", CREATE, WRITE, READ, DELETE);
             secured.allowOperation("recorder", READ, ResourceType.GROUP, NAME_PREFIX);
+            secured.allowOperation("recorder", DELETE, ResourceType.GROUP, NAME_PREFIX);
             secured.allowOperation("recorder", AclOperation.ALTER, ResourceType.CLUSTER, "kafka-cluster");
-            secured.allowOperation("recorder", AclOperation.DESCRIBE_CONFIGS, ResourceType.CLUSTER, "kafka-cluster");
+            secured.allowOperation("recorder", AclOperation.ALTER_CONFIGS, ResourceType.CLUSTER, "kafka-cluster");
             secured.allowOperation("recorder", WRITE, ResourceType.TRANSACTIONAL_ID, NAME_PREFIX);
             unauthorizedProperties = createUser(secured, "guest", DESCRIBE);
         } else {
@@ -91,6 +94,8 @@ abstract class HistoryFixture {
                 HistoryChecker.HELD_REMOVALS,
                 HistoryChecker.UNDELETES,
                 HistoryChecker.AUDITED_CHANGES,
+                HistoryChecker.APPEND_TIMES,
+                HistoryChecker.ENTITY_CHANGES + Event.EntityKind.QUOTA,
                 HistoryChecker.COMPACTED_SCANS + "keys-leader",
                 HistoryChecker.COMMITTED_TRANSACTIONS,
                 HistoryChecker.ABORTED_TRANSACTIONS,

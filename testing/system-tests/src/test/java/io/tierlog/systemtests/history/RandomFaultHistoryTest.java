@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 class RandomFaultHistoryTest extends HistoryFixture {
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
-    void keepsEveryPromiseUnderRandomFaults() throws Exception {
+    void keepsEveryGuaranteeUnderRandomFaults() throws Exception {
         checkHistory(EnumSet.range(FaultKind.KILL_BROKER, FaultKind.STORE_ERRORS));
     }
 }

@@ -5,11 +5,14 @@ import io.tierlog.cli.cluster.NodeName.Kind;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.history.checker.TimeInterval;
 import io.tierlog.systemtests.history.recorder.HistoryRecorder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,7 +68,10 @@ final class RandomFaults {
         RESTORE_AFTER_REASSIGNMENT,
         ERASE_ALL_DISKS,
         ERASE_ALL_DISKS_UNDER_STORE_ERRORS,
-        ERASE_ALL_NODES
+        ERASE_ALL_NODES,
+        EXPORT_FROM_LATE_DISK,
+        REMOVE_AND_ADD_CONTROLLER,
+        UNREGISTER_BROKER
     }
 
     private final TestCluster cluster;
@@ -155,6 +161,9 @@ final class RandomFaults {
             case DRAIN_AND_REBALANCE -> drainAndRebalance(broker);
             case REPLACE_AND_REBALANCE -> replaceAndRebalance(broker, brokers.get(1));
             case CREATE_PARTITION -> createPartition();
+            case REMOVE_AND_ADD_CONTROLLER -> removeAndAddController(controller, broker);
+            case UNREGISTER_BROKER -> unregisterAndRestart(broker, controller);
+            case EXPORT_FROM_LATE_DISK -> disasters.exportFromLateDisk(brokers.toArray(NodeName[]::new));
             case UNMOUNT_ALL_DISKS -> disasters.unmountDisks(brokers.toArray(NodeName[]::new));
             case INACCESSIBLE_CHECKPOINTS -> disasters.makeCheckpointsInaccessible(brokers.toArray(NodeName[]::new));
             case ERASE_SEVERAL_DISKS -> disasters.eraseDisks(brokers.toArray(NodeName[]::new));
@@ -287,15 +296,55 @@ final class RandomFaults {
     /** The replaced broker is dead, and returns afterwards with its disk. */
     private void replaceAndRebalance(NodeName broker, NodeName successor) throws Exception {
         target.waitForRecovery();
+        killAndWaitUntilFenced(broker);
+        cluster.runCommand("broker", "replace", "--broker=" + broker.id(), "--with=" + successor.id())
+                .requireSuccess();
+        target.startNodes(broker);
+        cluster.runCommand("partition", "rebalance").requireSuccess();
+    }
+
+    /** The broker fails while the quorum has two members. */
+    private void removeAndAddController(NodeName controller, NodeName broker) throws Exception {
+        target.waitForRecovery();
+        String configOption =
+                "--config=" + cluster.getDirectory().getNode(broker).getConfigFile();
+        String idOption = "--id=" + controller.id();
+        Programs.runTierlog("controller", "remove", idOption, configOption).requireSuccess();
+        cluster.eraseNodes(controller);
+        killAndRestart(broker);
+        Path logFile = cluster.getDirectory().getNode(controller).getLogFile();
+        Files.move(logFile, logFile.resolveSibling("removed.log"), StandardCopyOption.REPLACE_EXISTING);
+        cluster.launchNodes(controller);
+        // The command refuses a controller that has not yet reached the leader.
+        Conditions.waitUntil(
+                controller + " has a peer id", () -> Files.readString(logFile).contains("new peerId="));
+        Programs.runTierlog(
+                        "controller",
+                        "add",
+                        idOption,
+                        "--address=" + cluster.getLayout().getAddress(controller),
+                        configOption)
+                .requireSuccess();
+        target.startNodes(controller);
+    }
+
+    /** The broker registers again with its old disk, after the controller has failed. */
+    private void unregisterAndRestart(NodeName broker, NodeName controller) throws Exception {
+        target.waitForRecovery();
+        cluster.runCommand("broker", "drain", "--broker=" + broker.id()).requireSuccess();
+        killAndWaitUntilFenced(broker);
+        cluster.runCommand("broker", "unregister", "--broker=" + broker.id()).requireSuccess();
+        killAndRestart(controller);
+        target.startNodes(broker);
+        cluster.runCommand("partition", "rebalance").requireSuccess();
+    }
+
+    private void killAndWaitUntilFenced(NodeName broker) throws Exception {
         cluster.killNodes(broker);
         Conditions.waitUntil(
                 broker + " is fenced",
                 () -> cluster.getClients().getAdmin().describeCluster().nodes().get().stream()
                         .noneMatch(node -> node.id() == broker.id()));
-        cluster.runCommand("broker", "replace", "--broker=" + broker.id(), "--with=" + successor.id())
-                .requireSuccess();
-        target.startNodes(broker);
-        cluster.runCommand("partition", "rebalance").requireSuccess();
     }
 
     private void sleepDuringFault() throws InterruptedException {

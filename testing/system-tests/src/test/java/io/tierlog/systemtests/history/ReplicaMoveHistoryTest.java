@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 class ReplicaMoveHistoryTest extends HistoryFixture {
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
-    void keepsEveryPromiseWhileReplicasMove() throws Exception {
+    void keepsEveryGuaranteeWhileReplicasMove() throws Exception {
         checkHistory(EnumSet.of(
                 FaultKind.REASSIGN_AND_KILL,
                 FaultKind.DRAIN_AND_REBALANCE,

@@ -16,6 +16,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class TemporaryDirectoryTest {
@@ -28,13 +30,27 @@ class TemporaryDirectoryTest {
     @Test
     void compressesWithoutAUsableTemporaryDirectory() throws Exception {
         Path notADirectory = Files.createFile(cluster.getDirectory().getPath().resolve("file"));
+        assertRoundTripWithCodecs(notADirectory.resolve("tmp"));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void killedBrokerLeavesNoTemporaryFile() throws Exception {
+        Path temporaryDirectory =
+                Files.createDirectory(cluster.getDirectory().getPath().resolve("tmp"));
+        assertRoundTripWithCodecs(temporaryDirectory);
+        cluster.killNodes(NodeName.nameBroker(1));
+        assertThat(temporaryDirectory).isEmptyDirectory();
+    }
+
+    private void assertRoundTripWithCodecs(Path temporaryDirectory) throws Exception {
         TestClients clients = cluster.setBrokerCount(1).setControllerCount(1).start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 1).configs(Map.of("local.retention.ms", "0")));
         cluster.stopNodes(NodeName.nameBroker(1));
         cluster.setEnvironmentVariable(
                 JvmOptions.EXTRA_OPTIONS_VARIABLE,
                 TestCluster.NODE_ENVIRONMENT.get(JvmOptions.EXTRA_OPTIONS_VARIABLE) + " -Djava.io.tmpdir="
-                        + notADirectory.toAbsolutePath().resolve("tmp"));
+                        + temporaryDirectory.toAbsolutePath());
         cluster.startNodes(NodeName.nameBroker(1));
 
         List<String> codecs = List.of("none", "zstd", "snappy", "lz4");

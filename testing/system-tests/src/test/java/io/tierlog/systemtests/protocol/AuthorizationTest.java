@@ -9,7 +9,6 @@ import io.tierlog.systemtests.harness.SecuredCluster;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.EOFException;
-import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -125,7 +124,7 @@ class AuthorizationTest {
         TestClients user = secured.createUser("outsider");
         secured.allowOperation("outsider", AclOperation.READ, ResourceType.TOPIC, "other");
         List<Object> expectedState = describeState();
-        try (RawConnection connection = openSession("outsider")) {
+        try (RawConnection connection = secured.openSession("outsider")) {
             for (ApiKeys apiKey : advertisedKeys) {
                 for (short version = apiKey.oldestVersion();
                         version <= advertisedVersions.find(apiKey.id).maxVersion();
@@ -184,7 +183,7 @@ class AuthorizationTest {
         secured.allowOperation("writer", AclOperation.WRITE, ResourceType.TOPIC, topic.name());
         secured.allowOperation("writer", AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, "own");
         try (var producer = user.createProducer(Map.of("transactional.id", "own"));
-                RawConnection connection = openSession("writer")) {
+                RawConnection connection = secured.openSession("writer")) {
             producer.initTransactions();
             producer.beginTransaction();
             producer.send(new ProducerRecord<>(topic.name(), "permitted")).get();
@@ -205,7 +204,7 @@ class AuthorizationTest {
     /** Fails for a request type without a rule, and shows that the refusals above are not caused by the requests' form. */
     @Test
     void refusesNoRequestOfASuperUser() throws Exception {
-        try (RawConnection connection = openSession(SecuredCluster.SUPER_USER_NAME)) {
+        try (RawConnection connection = secured.openSession(SecuredCluster.SUPER_USER_NAME)) {
             for (ApiKeys apiKey : advertisedKeys) {
                 short version = advertisedVersions.find(apiKey.id).maxVersion();
                 assertThat(connection
@@ -215,13 +214,6 @@ class AuthorizationTest {
                         .doesNotContainPattern(AUTHORIZATION_ERROR);
             }
         }
-    }
-
-    private static RawConnection openSession(String userName) throws IOException {
-        RawConnection connection = secured.openConnection();
-        assertThat(SecuredCluster.logIn(connection, userName, SecuredCluster.PASSWORD))
-                .isEqualTo(Errors.NONE);
-        return connection;
     }
 
     private List<Object> describeState() throws Exception {

@@ -52,16 +52,16 @@ class FrameFuzzTest {
         Endpoint address = cluster.getLayout().getAddress(broker);
         RawTopic untouched = RawTopic.create(clients, 1, Map.of());
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Long.getLong("fuzz.seconds", 10));
-        try (RawConnection bystander = new RawConnection(address)) {
+        try (RawConnection otherClient = new RawConnection(address)) {
             long firstSeed = Long.getLong("fuzz.seed", 1);
             for (long seed = firstSeed; seed == firstSeed || System.nanoTime() - deadlineNanos < 0; seed++) {
                 List<ApiKeys> apiKeys =
-                        bystander.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys().stream()
+                        otherClient.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys().stream()
                                 .map(entry -> ApiKeys.forId(entry.apiKey()))
                                 .toList();
                 sendRequests(address, apiKeys, seed, RawTopic.create(clients, 2, Map.of()));
 
-                assertThat(untouched.produceBatch(bystander, 0, RawTopic.createBatch("value")))
+                assertThat(untouched.produceBatch(otherClient, 0, RawTopic.createBatch("value")))
                         .as("seed=%d", seed)
                         .isEqualTo(seed - firstSeed);
                 for (NodeName node : cluster.getLayout().listNodes()) {

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.common.Metrics;
-import io.tierlog.controller.bucket.MetadataBucket;
-import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import io.tierlog.systemtests.harness.BucketSnapshots;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
@@ -41,17 +38,7 @@ abstract class DiskSwapFixture {
     void startCluster(int brokerCount) throws Exception {
         clients = cluster.setBrokerCount(brokerCount).start();
         clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2, 3))));
-        try (ObjectStore store =
-                new S3ObjectStore(TestCluster.createS3Config(cluster.getDirectStoreEndpoint()), new Metrics())) {
-            MetadataBucket bucket = new MetadataBucket(store);
-            Conditions.waitUntil(
-                    "a snapshot in the bucket has the topic",
-                    () -> bucket.loadNewestSnapshot(
-                                            bucket.listClusterIds().get().getFirst())
-                                    .get()
-                                    .getTopic(PARTITION.topic())
-                            != null);
-        }
+        BucketSnapshots.waitForTopic(cluster, PARTITION.topic());
     }
 
     List<Long> produceValues(int count) throws Exception {

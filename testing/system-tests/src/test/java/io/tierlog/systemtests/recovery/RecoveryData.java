@@ -1,14 +1,11 @@
 package io.tierlog.systemtests.recovery;
 
-import io.tierlog.common.Metrics;
-import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.s3.S3ObjectStore;
+import io.tierlog.systemtests.harness.BucketSnapshots;
 import io.tierlog.systemtests.harness.CommandResult;
-import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -47,17 +44,7 @@ final class RecoveryData {
 
     /** Waits until the snapshots have the topic, and then makes the store refuse further ones. */
     static void stopSnapshotsAfterTopic(TestCluster cluster, String topic) throws Exception {
-        try (ObjectStore store =
-                new S3ObjectStore(TestCluster.createS3Config(cluster.getDirectStoreEndpoint()), new Metrics())) {
-            MetadataBucket bucket = new MetadataBucket(store);
-            Conditions.waitUntil(
-                    "a snapshot in the bucket has the topic",
-                    () -> bucket.loadNewestSnapshot(
-                                            bucket.listClusterIds().get().getFirst())
-                                    .get()
-                                    .getTopic(topic)
-                            != null);
-        }
+        BucketSnapshots.waitForTopic(cluster, topic);
         cluster.getClients().flushTopic(topic);
         refuseUploads(cluster, "/snapshot_");
     }

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.common.Metrics;
 import io.tierlog.controller.bucket.BucketConfig;
-import io.tierlog.controller.bucket.MetadataBucket;
-import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.systemtests.harness.BucketSnapshots;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
@@ -38,17 +35,7 @@ class RestoreTest {
     void writeHistory() throws Exception {
         clients = cluster.start();
         clients.createTieredTopic(PARTITION.topic(), 1);
-        try (ObjectStore store =
-                new S3ObjectStore(TestCluster.createS3Config(cluster.getDirectStoreEndpoint()), new Metrics())) {
-            MetadataBucket bucket = new MetadataBucket(store);
-            Conditions.waitUntil(
-                    "a snapshot in the bucket has the topic",
-                    () -> bucket.loadNewestSnapshot(
-                                            bucket.listClusterIds().get().getFirst())
-                                    .get()
-                                    .getTopic(PARTITION.topic())
-                            != null);
-        }
+        BucketSnapshots.waitForTopic(cluster, PARTITION.topic());
         produceValues(4000);
         clients.flushAndEvict(PARTITION.topic());
     }

@@ -89,7 +89,7 @@ class ElectionScenariosTest extends ScenarioFixture {
     }
 
     @Test
-    void distrustsAnEmptyDiskWithAKnownBrokerId() throws Exception {
+    void neverElectsAnEmptyDiskWithAKnownBrokerId() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);
         bucket.blockUploads();
         NodeName joiningBroker = killLeader(PARTITION);

@@ -30,7 +30,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A reader applies the cluster's users and ACLs, and stops serving when it cannot learn of their changes. */
+/** A reader applies the cluster's users and ACLs, and stops serving when it cannot receive their changes. */
 class ReaderLeaseTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
     private static final NodeName READER = NodeName.nameReader(1);

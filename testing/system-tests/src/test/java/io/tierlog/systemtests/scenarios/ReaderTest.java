@@ -251,7 +251,7 @@ class ReaderTest {
         return partition;
     }
 
-    /** Asks the first reader. */
+    /** Queries the first reader. */
     private static List<Integer> listLeaderPorts(String topic) throws IOException {
         MetadataResponse response = (MetadataResponse) readers.getOperatorClient()
                 .sendKafkaRequest(

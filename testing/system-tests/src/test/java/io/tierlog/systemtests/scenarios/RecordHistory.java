@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 
-/** What clients have been told: the record at each offset, from acknowledgements and from reads. Thread-safe. */
+/** What clients have received: the record at each offset, from acknowledgements and from reads. Thread-safe. */
 final class RecordHistory {
     static final int VALUE_BYTES = 1000;
 

@@ -28,9 +28,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 
-/** Producers and consumers that report what they are told to a {@link RecordHistory}. */
+/** Producers and consumers that report their responses to a {@link RecordHistory}. */
 final class RecordingClients {
-    /** Makes a client leave a paused broker soon, and never give up. */
+    /** Makes a client leave a paused broker soon, and retry indefinitely. */
     private static final Map<String, Object> COMMON_PROPERTIES = Map.of(
             "request.timeout.ms", 3000,
             "socket.connection.setup.timeout.ms", 2000,

@@ -33,7 +33,8 @@ class RetentionScenariosTest extends ScenarioFixture {
         flushAndEvict(TOPIC);
         BackgroundTask prober = startEarliestOffsetProber(0);
 
-        // The leader dies after the log start offset has moved, before the objects are deleted and with more to expire.
+        // The leader is killed after the log start offset has moved, before the objects are deleted and with more to
+        // expire.
         limitRetentionBytes(PARTITION, 80);
         long firstStartOffset = view.waitForPartition(PARTITION, "expired records", state -> state.logStartOffset() > 0)
                 .logStartOffset();

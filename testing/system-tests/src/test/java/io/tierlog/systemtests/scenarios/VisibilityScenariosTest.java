@@ -24,7 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 
-/** What clients are told while a leader cannot commit, has been replaced, or has damaged files. */
+/** The responses to clients while a leader cannot commit, has been replaced, or has damaged files. */
 class VisibilityScenariosTest extends ScenarioFixture {
     @Test
     void survivesPowerLossAndCorruption() throws Exception {

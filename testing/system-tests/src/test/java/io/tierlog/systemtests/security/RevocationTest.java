@@ -90,7 +90,7 @@ class RevocationTest {
     void refusesProducerIdWhenEveryWritableTopicIsDenied() throws Exception {
         secured.createUser("writer");
         createBinding("writer", "*", "written", AclPermissionType.ALLOW);
-        try (RawConnection connection = openSession("writer")) {
+        try (RawConnection connection = secured.openSession("writer")) {
             assertThat(requestProducerId(connection)).isEqualTo(Errors.NONE);
             createBinding("writer", "*", "*", AclPermissionType.DENY);
             assertThat(requestProducerId(connection)).isEqualTo(Errors.CLUSTER_AUTHORIZATION_FAILED);
@@ -100,7 +100,7 @@ class RevocationTest {
     @Test
     void closesIdleConnectionOfRecreatedUserButNotAfterPasswordChange() throws Exception {
         secured.createUser("idle");
-        try (RawConnection connection = openSession("idle")) {
+        try (RawConnection connection = secured.openSession("idle")) {
             setPassword("idle", "second");
             connection.call(new MetadataRequestData(), 12);
 
@@ -109,7 +109,7 @@ class RevocationTest {
             assertThatThrownBy(() -> connection.call(new MetadataRequestData(), 12))
                     .isInstanceOf(IOException.class);
         }
-        openSession("idle").close();
+        secured.openSession("idle").close();
     }
 
     @Test
@@ -130,13 +130,6 @@ class RevocationTest {
                 assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED);
             }
         }
-    }
-
-    private static RawConnection openSession(String userName) throws IOException {
-        RawConnection connection = secured.openConnection();
-        assertThat(SecuredCluster.logIn(connection, userName, SecuredCluster.PASSWORD))
-                .isEqualTo(Errors.NONE);
-        return connection;
     }
 
     private static Errors requestProducerId(RawConnection connection) throws IOException {

@@ -100,14 +100,11 @@ final class CommitCheck {
         }
     }
 
-    /** A request that timed out may be applied at any later time, even if the client's retry of it succeeded. */
     private long getLatestEffectNanos(@Nullable Commit commit) {
         if (commit == null) {
             return 0;
         }
-        boolean mayBeInFlight =
-                commit.failure() != null || commit.endNanos() - commit.startNanos() >= index.requestTimeoutNanos;
-        return mayBeInFlight ? Long.MAX_VALUE : commit.endNanos();
+        return index.mayBeInFlight(commit) ? Long.MAX_VALUE : commit.endNanos();
     }
 
     private void reportFetch(ViolationKind kind, CommitFetch fetch, @Nullable Commit commit) {

@@ -15,6 +15,10 @@ final class ErrorCheck {
     private static final Set<String> MEMBERSHIP_ERRORS =
             Set.of("CommitFailedException", "RebalanceInProgressException");
 
+    /** The outcomes of a deletion whose creation has failed, or whose first attempt has succeeded. */
+    private static final Set<String> MISSING_ENTITY_ERRORS =
+            Set.of("ResourceNotFoundException", "GroupIdNotFoundException");
+
     private ErrorCheck() {}
 
     static void checkCall(Event.Call call, CheckReport report) {
@@ -34,7 +38,11 @@ final class ErrorCheck {
         report.addCount(HistoryChecker.ERRORS + ": " + call.getClass().getSimpleName() + " " + name, 1);
         boolean permitted = failure.retriable()
                 ? !CORRUPTION_ERRORS.contains(name)
-                : call instanceof Event.Commit && MEMBERSHIP_ERRORS.contains(name);
+                : switch (call) {
+                    case Event.Commit _ -> MEMBERSHIP_ERRORS.contains(name);
+                    case Event.EntityChange change -> !change.creation() && MISSING_ENTITY_ERRORS.contains(name);
+                    default -> false;
+                };
         if (!permitted) {
             report.addViolation(ViolationKind.NON_RETRIABLE_ERROR, call.endNanos(), call.toString());
         }

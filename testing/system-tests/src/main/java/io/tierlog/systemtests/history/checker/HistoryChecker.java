@@ -33,6 +33,8 @@ public final class HistoryChecker {
     public static final String COMMITTED_TRANSACTIONS = "transactions committed";
     public static final String ABORTED_TRANSACTIONS = "transactions aborted with records";
     public static final String TRANSACTIONAL_READS = "transactional records read: ";
+    public static final String ENTITY_CHANGES = "checked changes of entities: ";
+    public static final String APPEND_TIMES = "records read with LogAppendTime";
     public static final String ERRORS = "errors";
 
     private HistoryChecker() {}
@@ -62,6 +64,8 @@ public final class HistoryChecker {
         report.setStartTime(Instant.ofEpochMilli(index.startTimeMs));
         report.addCount("seconds of load", TimeUnit.NANOSECONDS.toSeconds(index.loadEndNanos));
         UndoCheck undoCheck = new UndoCheck(report);
+        EntityCheck entityCheck = new EntityCheck(index, report);
+        AppendTimeCheck appendTimeCheck = new AppendTimeCheck(index, report);
         CompactionCheck compactionCheck = new CompactionCheck(index, report);
         TransactionCheck transactionCheck = new TransactionCheck(index, report);
         RecordCheck recordCheck = new RecordCheck(index, report);
@@ -70,6 +74,8 @@ public final class HistoryChecker {
             Event event = gaps.removeUnusedOffsets(recordedEvent);
             progressCheck.checkEvent(event);
             undoCheck.checkEvent(event);
+            entityCheck.checkEvent(event);
+            appendTimeCheck.checkEvent(event);
             if (event instanceof Event.Read read) {
                 recordCheck.checkRead(read);
             } else if (event instanceof Event.KeyEvent keyEvent) {
@@ -83,6 +89,8 @@ public final class HistoryChecker {
         recordCheck.checkLogs();
         progressCheck.checkCompletion();
         undoCheck.checkAuditLog();
+        entityCheck.checkCompletion();
+        appendTimeCheck.checkCompletion();
         compactionCheck.checkCompletion();
         transactionCheck.checkCompletion();
         for (PartitionHistory partition : index.partitions) {

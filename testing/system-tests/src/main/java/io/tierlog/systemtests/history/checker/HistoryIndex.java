@@ -92,6 +92,10 @@ final class HistoryIndex {
                     Event.TransactionEvent _,
                     Event.AuditedChange _,
                     Event.AuditEntry _,
+                    Event.EntityChange _,
+                    Event.Entity _,
+                    Event.AppendTimeSend _,
+                    Event.AppendTimeRead _,
                     Event.CommitFetch _,
                     Event.FailedPoll _,
                     Event.HeldRemoval _,
@@ -122,6 +126,11 @@ final class HistoryIndex {
     /** Returns the time of the last disk loss before {@code timeNanos}, or 0. */
     long findDiskLossBefore(long timeNanos) {
         return Objects.requireNonNullElse(diskLossTimesNanos.lower(timeNanos), 0L);
+    }
+
+    /** A request that timed out may be applied at any later time, even if the client's retry of it succeeded. */
+    boolean mayBeInFlight(Event.Call call) {
+        return call.failure() != null || call.endNanos() - call.startNanos() >= requestTimeoutNanos;
     }
 
     /** Returns whether {@code send} was acknowledged with acks=all. */

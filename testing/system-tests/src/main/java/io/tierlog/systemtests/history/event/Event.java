@@ -215,10 +215,36 @@ public sealed interface Event {
     /** One change in the audit log, which is read after the load. */
     record AuditEntry(String operation, String resource) implements Event {}
 
+    enum EntityKind {
+        USER,
+        ACL_BINDING,
+        QUOTA,
+        GROUP_OFFSET
+    }
+
+    /** The only creation of an entity, or its only deletion, which follows it. */
+    record EntityChange(
+            EntityKind kind,
+            String name,
+            boolean creation,
+            long startNanos,
+            long endNanos,
+            @Nullable Failure failure) implements Call {}
+
+    /** An entity that exists after the load. */
+    record Entity(EntityKind kind, String name) implements Event {}
+
+    /** A record of the partition with {@code LogAppendTime} was acknowledged with {@code timestamp}. */
+    record AppendTimeSend(long timeNanos, long offset, long timestamp) implements Event {}
+
+    /** A record of that partition, which is read once after the load. */
+    record AppendTimeRead(long offset, long timestamp) implements Event {}
+
     /** The workloads that have their own topics, and their own partition indexes. */
     enum Workload {
         COMPACTED,
-        TRANSACTIONAL
+        TRANSACTIONAL,
+        APPEND_TIME
     }
 
     /** A {@link Gap} in a partition of a {@link Workload}. */

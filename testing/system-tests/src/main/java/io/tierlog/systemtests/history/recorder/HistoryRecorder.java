@@ -25,6 +25,7 @@ public final class HistoryRecorder implements AutoCloseable {
     private static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");
     private static final Duration UNLIMITED_LIFETIME = Duration.ofDays(365);
     private static final Duration SHORT_LIFETIME = Duration.ofSeconds(15);
+    private static final double THROTTLED_BYTES_PER_SECOND = 1e6;
 
     private final long startTimeMs = System.currentTimeMillis();
     private final HistoryFile.Writer writer;
@@ -35,7 +36,9 @@ public final class HistoryRecorder implements AutoCloseable {
     private final ConsumerWorkloads consumerWorkloads;
     private final CompactedWorkload compactedWorkload;
     private final TransactionalWorkload transactionalWorkload;
+    private final AppendTimeWorkload appendTimeWorkload;
     private final UndoClient undoClient;
+    private final AdministrationClient administrationClient;
     private final List<RecordingGroup> groups = new ArrayList<>();
     private final List<Thread> loadThreads = new ArrayList<>();
     private final List<Thread> liveConsumerThreads = new ArrayList<>();
@@ -55,6 +58,8 @@ public final class HistoryRecorder implements AutoCloseable {
         consumerWorkloads = new ConsumerWorkloads(context, finalEndOffsets);
         compactedWorkload = new CompactedWorkload(context, namePrefix);
         transactionalWorkload = new TransactionalWorkload(context, namePrefix);
+        appendTimeWorkload = new AppendTimeWorkload(context, namePrefix);
+        administrationClient = new AdministrationClient(context, namePrefix);
         undoClient = new UndoClient(context, namePrefix);
     }
 
@@ -72,11 +77,12 @@ public final class HistoryRecorder implements AutoCloseable {
             HistoryRecorder recorder = new HistoryRecorder(config, new HistoryFile.Writer(file), partitions);
             recorder.startProducers(config.recordsPerSecond());
             recorder.startConsumers(racks);
+            recorder.startThrottledConsumer(admin);
             recorder.startWorkloads(racks);
             if (config.readerServers() != null) {
-                recorder.startReaderConsumers(config.readerServers());
+                recorder.startReaderConsumers(config.readerServers(), config.groupProtocols());
             }
-            config.groupProtocols().forEach(recorder::startGroup);
+            recorder.startGroups(config.groupProtocols());
             recorder.startAdmins();
             if (config.unauthorizedProperties() != null) {
                 UnauthorizedClient client = new UnauthorizedClient(recorder.context, config.unauthorizedProperties());
@@ -101,6 +107,7 @@ public final class HistoryRecorder implements AutoCloseable {
         return switch (workload) {
             case COMPACTED -> List.of(compactedWorkload.getPartition());
             case TRANSACTIONAL -> transactionalWorkload.getPartitions();
+            case APPEND_TIME -> List.of(appendTimeWorkload.getPartition());
         };
     }
 
@@ -136,7 +143,9 @@ public final class HistoryRecorder implements AutoCloseable {
         context.writeEvent(new Event.FinalReadStart(context.getTimeNanos()));
         transactionalWorkload.finishWorkload();
         compactedWorkload.scanUntilCompacted();
+        appendTimeWorkload.readTimestamps();
         undoClient.readAuditLog();
+        administrationClient.listEntities();
         try (RecordingAdmin admin = new RecordingAdmin(context, "final-admin")) {
             finalEndOffsets.complete(queryAllOffsets(admin, QueryKind.LATEST));
             Map<TopicPartition, Long> remoteEndOffsets = queryAllOffsets(admin, QueryKind.LATEST_TIERED);
@@ -209,7 +218,16 @@ public final class HistoryRecorder implements AutoCloseable {
         }
     }
 
+    private void startThrottledConsumer(Admin admin) throws ExecutionException, InterruptedException {
+        String client = namePrefix + "-throttled";
+        AdministrationClient.setConsumerQuota(admin, client, THROTTLED_BYTES_PER_SECOND)
+                .get();
+        loadThreads.add(startThread(client, () -> consumerWorkloads.replayRandomRanges(client, Map.of())));
+    }
+
     private void startWorkloads(List<String> racks) {
+        loadThreads.add(startThread(AdministrationClient.CLIENT_ID, administrationClient::runRounds));
+        loadThreads.add(startThread(AppendTimeWorkload.CLIENT_ID, appendTimeWorkload::writeRecords));
         loadThreads.add(startThread(UndoClient.CLIENT_ID, undoClient::runRounds));
         loadThreads.add(startThread("key-writer", compactedWorkload::writeKeys));
         for (String name : transactionalWorkload.getProducerNames()) {
@@ -229,24 +247,41 @@ public final class HistoryRecorder implements AutoCloseable {
                 startThread(consumer, () -> transactionalWorkload.readTransactions(consumer, overrides)));
     }
 
-    private void startReaderConsumers(String readerServers) {
+    private void startReaderConsumers(String readerServers, List<String> groupProtocols) {
         ConsumerWorkloads workloads = new ConsumerWorkloads(context, finalRemoteEndOffsets);
         Map<String, String> overrides = Map.of("bootstrap.servers", readerServers);
         startWorkloadConsumers("reader", overrides);
         liveConsumerThreads.add(
                 startThread("reader", () -> workloads.readAllPartitions("reader", Role.READER_CONSUMER, overrides)));
         loadThreads.add(startThread("reader-replay", () -> workloads.replayRandomRanges("reader-replay", overrides)));
+        if (!groupProtocols.isEmpty()) {
+            startGroup(
+                    new RecordingGroup(
+                            context,
+                            namePrefix + "-readers",
+                            groupProtocols.getFirst(),
+                            Role.READER_CONSUMER,
+                            overrides),
+                    workloads);
+        }
+    }
+
+    private void startGroups(List<String> protocols) {
+        for (String protocol : protocols) {
+            startGroup(
+                    new RecordingGroup(context, namePrefix + "-" + protocol, protocol, Role.CONSUMER_GROUP, Map.of()),
+                    consumerWorkloads);
+        }
     }
 
     /** One member stays; the other leaves and joins repeatedly, so that partitions resume from commits. */
-    private void startGroup(String protocol) {
-        RecordingGroup group = new RecordingGroup(context, namePrefix + "-" + protocol, protocol);
+    private void startGroup(RecordingGroup group, ConsumerWorkloads workloads) {
         groups.add(group);
         CompletableFuture<BooleanSupplier> completionTimer =
                 finalEndOffsets.thenApply(_ -> context.startTimer(RecorderContext.COMPLETION_TIMEOUT));
         liveConsumerThreads.add(startThread(
                 group.getName(),
-                () -> group.runMember(() -> consumerWorkloads.hasReachedFinalOffsets(group.getHighestPositions())
+                () -> group.runMember(() -> workloads.hasReachedFinalOffsets(group.getHighestPositions())
                         || completionTimer.getNow(() -> false).getAsBoolean())));
         loadThreads.add(startThread(group.getName() + "-rejoining", () -> {
             while (context.isLoadRunning()) {

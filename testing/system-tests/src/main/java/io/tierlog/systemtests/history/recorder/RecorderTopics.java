@@ -32,6 +32,7 @@ final class RecorderTopics {
             throws ExecutionException, InterruptedException {
         List<NewTopic> newTopics = new ArrayList<>(TransactionalWorkload.describeTopics(namePrefix));
         newTopics.add(CompactedWorkload.describeTopic(namePrefix));
+        newTopics.add(AppendTimeWorkload.describeTopic(namePrefix));
         List<Partition> partitions = new ArrayList<>();
         for (Topic topic : TOPICS) {
             String name = namePrefix + "-" + topic.suffix();

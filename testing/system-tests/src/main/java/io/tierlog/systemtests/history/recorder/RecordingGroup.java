@@ -24,7 +24,7 @@ final class RecordingGroup {
     private final Map<String, Object> properties = new HashMap<>();
     private final Map<TopicPartition, Long> highestPositions = new ConcurrentHashMap<>();
 
-    RecordingGroup(RecorderContext context, String group, String protocol) {
+    RecordingGroup(RecorderContext context, String group, String protocol, Event.Role role, Map<String, ?> overrides) {
         this.context = context;
         this.group = group;
         properties.put("group.id", group);
@@ -35,7 +35,8 @@ final class RecordingGroup {
             properties.put("session.timeout.ms", 10_000);
             properties.put("heartbeat.interval.ms", 1000);
         }
-        context.writeEvent(new Event.ClientStart(group, Event.Role.CONSUMER_GROUP));
+        properties.putAll(overrides);
+        context.writeEvent(new Event.ClientStart(group, role));
     }
 
     static void writeCommitFetch(

@@ -1,6 +1,7 @@
 package io.tierlog.systemtests.history.recorder;
 
 import io.tierlog.systemtests.history.event.Event;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class TransactionalWorkload {
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MAX_ABORT_DELAY = Duration.ofSeconds(30);
+    private static final String VERSION_1_SUFFIX = "-transactional-v1";
 
     private final RecorderContext context;
     private final List<String> producerNames;
@@ -45,7 +47,8 @@ final class TransactionalWorkload {
 
     TransactionalWorkload(RecorderContext context, String namePrefix) {
         this.context = context;
-        producerNames = List.of(namePrefix + "-transactional-0", namePrefix + "-transactional-1");
+        producerNames = List.of(
+                namePrefix + "-transactional-0", namePrefix + "-transactional-1", namePrefix + VERSION_1_SUFFIX);
         partitions = describeTopics(namePrefix).stream()
                 .flatMap(topic -> IntStream.range(0, topic.numPartitions())
                         .mapToObj(index -> new TopicPartition(topic.name(), index)))
@@ -87,6 +90,9 @@ final class TransactionalWorkload {
         while (context.isLoadRunning()) {
             var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
             try {
+                if (name.endsWith(VERSION_1_SUFFIX)) {
+                    selectTransactionVersion1(producer);
+                }
                 producer.initTransactions();
                 runTransactions(producer, name, random);
             } catch (KafkaException | ExecutionException failure) {
@@ -144,6 +150,19 @@ final class TransactionalWorkload {
 
     void cancelReads() {
         finalEndOffsets.complete(Map.of());
+    }
+
+    /** Keeps the protocol before KIP-890. The client has no setting for it, but ignores the features of an older epoch. */
+    private static void selectTransactionVersion1(KafkaProducer<?, ?> producer) {
+        try {
+            Field managerField = KafkaProducer.class.getDeclaredField("transactionManager");
+            Field epochField = managerField.getType().getDeclaredField("latestFinalizedFeaturesEpoch");
+            managerField.setAccessible(true);
+            epochField.setAccessible(true);
+            epochField.setLong(managerField.get(producer), Long.MAX_VALUE);
+        } catch (ReflectiveOperationException failure) {
+            throw new LinkageError("This version of KafkaProducer has other fields", failure);
+        }
     }
 
     private void runTransactions(KafkaProducer<String, String> producer, String name, RandomGenerator random)

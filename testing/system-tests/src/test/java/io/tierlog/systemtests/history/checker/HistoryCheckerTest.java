@@ -72,6 +72,48 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsALostCreationOfAnEntity() throws IOException {
+        addQuotaChange(true, null);
+        assertViolations(ViolationKind.LOST_ENTITY_CHANGE);
+        events.add(new Event.Entity(Event.EntityKind.QUOTA, "client"));
+        assertViolations();
+    }
+
+    @Test
+    void reportsALostDeletionOfAnEntityUnlessARestoreFollows() throws IOException {
+        addQuotaChange(true, null);
+        addQuotaChange(false, null);
+        events.add(new Event.Entity(Event.EntityKind.QUOTA, "client"));
+        assertViolations(ViolationKind.LOST_ENTITY_CHANGE);
+        events.add(new Event.Restore(advanceTime()));
+        assertViolations();
+    }
+
+    @Test
+    void acceptsATimedOutCreationThatFollowsItsDeletion() throws IOException {
+        addQuotaChange(true, TIMEOUT);
+        addQuotaChange(false, null);
+        events.add(new Event.Entity(Event.EntityKind.QUOTA, "client"));
+        assertViolations();
+    }
+
+    @Test
+    void reportsADecreasingAppendTime() throws IOException {
+        events.addAll(List.of(new Event.AppendTimeRead(0, 20), new Event.AppendTimeRead(1, 20)));
+        assertViolations();
+        events.add(new Event.AppendTimeRead(2, 19));
+        assertViolations(ViolationKind.WRONG_APPEND_TIME);
+    }
+
+    @Test
+    void comparesAppendTimesWithTheirAcknowledgements() throws IOException {
+        events.add(new Event.AppendTimeSend(advanceTime(), 0, 20));
+        assertViolations(ViolationKind.LOST_RECORD);
+        events.add(new Event.AppendTimeRead(0, 21));
+        assertViolations(ViolationKind.WRONG_APPEND_TIME);
+    }
+
+    @Test
     void acceptsCorrectHistory() throws IOException {
         addRead(READER, 1, 1, 2);
         addAnswer(QueryKind.LATEST, 3);
@@ -116,7 +158,7 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void detectsUnacknowledgedRecordThatVanishesAfterRead() throws IOException {
+    void detectsUnacknowledgedRecordThatIsMissingAfterRead() throws IOException {
         addFailedSend(TIMEOUT);
         addRead(READER, 3, 3);
         assertThat(finishHistory(0, 0, 1, 2).getViolationKinds()).contains(LOST_RECORD);
@@ -321,7 +363,7 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void detectsCommitThatVanishesAfterFetch() throws IOException {
+    void detectsCommitThatIsMissingAfterFetch() throws IOException {
         addCommit(1, TIMEOUT);
         addCommitFetch(1);
         addCommitFetch(NONE);
@@ -658,6 +700,11 @@ class HistoryCheckerTest {
 
     private void addUnauthorizedCall(Failure failure) {
         events.add(new Event.UnauthorizedCall("Fetch", 0, advanceTime(), advanceTime(), failure));
+    }
+
+    private void addQuotaChange(boolean creation, Failure failure) {
+        events.add(new Event.EntityChange(
+                Event.EntityKind.QUOTA, "client", creation, advanceTime(), advanceTime(), failure));
     }
 
     private void addCommitFetch(long offset) {
