@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * flags byte followed by the fragment.
  */
 final class EntryCodec {
-    private static final BlobFormat FORMAT = new BlobFormat("Consumer group entry", 0x544C4752, 2);
+    private static final BlobFormat FORMAT = new BlobFormat("Consumer group entry", 0x544C4752, 3);
     private static final ObjectMapper MAPPER = createMapper();
     private static final int FIRST_FRAGMENT = 1;
     private static final int LAST_FRAGMENT = 2;

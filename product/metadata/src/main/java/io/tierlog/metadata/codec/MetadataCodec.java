@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Every decoder throws {@link IllegalArgumentException} for damaged input or a newer version. Thread-safe.
  */
 public final class MetadataCodec {
-    private static final BlobFormat FORMAT = new BlobFormat("Metadata", 0x544C4D44, 2);
+    private static final BlobFormat FORMAT = new BlobFormat("Metadata", 0x544C4D44, 3);
     private static final ObjectMapper MAPPER = createMapper();
 
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)

@@ -47,10 +47,10 @@ class MetadataCodecTest {
 
     @Test
     void refusesAFeatureLevelOfALaterRelease() {
-        byte[] record = MetadataCodec.encodeValue(Map.of("FeatureLevelRaised", Map.of("featureLevel", 3)));
+        byte[] record = MetadataCodec.encodeValue(Map.of("FeatureLevelRaised", Map.of("featureLevel", 4)));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> MetadataCodec.decodeValue(record, MetadataRecord.class))
-                .withMessageContainingAll("featureLevel=3", "upgrade Tierlog");
+                .withMessageContainingAll("featureLevel=4", "upgrade Tierlog");
     }
 
     @Test

@@ -96,7 +96,7 @@ class StoredNamesTest {
     @Test
     @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void finishesDecodingWithAnEndMarkerAtAnyIndex() throws IOException {
-        BlobFormat format = new BlobFormat("Metadata", 0x544C4D44, 2);
+        BlobFormat format = new BlobFormat("Metadata", 0x544C4D44, 3);
         Extended value = new Extended(7, 1, true, List.of("a"), new TreeMap<>(Map.of(1, 2L)), null, 5L);
         byte[] payload = format.decode(MetadataCodec.encodeValue(new Nested(value, List.of(value))), "value")
                 .payload();

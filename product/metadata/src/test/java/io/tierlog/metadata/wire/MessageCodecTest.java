@@ -37,10 +37,10 @@ class MessageCodecTest {
 
     @Test
     void namesNewerVersion() {
-        frame[0] = 3;
+        frame[0] = 4;
         assertThatThrownBy(() -> BrokerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(frame)))
                 .isInstanceOf(NewerVersionException.class)
-                .hasMessageContaining("version=3");
+                .hasMessageContaining("version=4");
     }
 
     private static void assertRefusal(byte[] bytes) {

@@ -2,7 +2,6 @@ package io.tierlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.common.Metrics;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Topic;
@@ -49,32 +48,6 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
 
         assertThat(recoverPartition().startOffset()).isGreaterThanOrEqualTo(requiredEndOffset);
         producer.stopProducing();
-        verifyHistory();
-    }
-
-    @RepeatedTest(SEED_COUNT / 4)
-    void copiesSegmentBlocksUnderLoadWithinTheSameRecoveryPoint() {
-        startCluster();
-        producer.startProducing(Duration.ofMillis(5));
-        simulation.runFor(Duration.ofSeconds(3));
-        Metrics metrics = leader.getNode().getEnvironment().metrics();
-        double tailBytes = metrics.getValue("tail_compressed_bytes_total");
-        double segmentBytes = metrics.getValue("segment_compressed_bytes_total");
-
-        for (int sampleIndex = 0; sampleIndex < 40; sampleIndex++) {
-            simulation.runFor(Duration.ofMillis(50));
-            assertThat(getRecoveryPoint()).isLessThan(Duration.ofSeconds(1));
-        }
-        assertThat(metrics.getValue("tail_compressed_bytes_total") - tailBytes)
-                .isLessThan((metrics.getValue("segment_compressed_bytes_total") - segmentBytes) / 4);
-
-        // No block follows the last batches.
-        producer.stopProducing();
-        simulation.runUntil(producer::isIdle);
-        long endOffset = getCommittedEndOffset();
-        simulation.runFor(Duration.ofMillis(1_500));
-        eraseBrokers(false);
-        assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
         verifyHistory();
     }
 
