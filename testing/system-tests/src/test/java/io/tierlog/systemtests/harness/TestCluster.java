@@ -37,6 +37,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.opentest4j.TestAbortedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -313,7 +314,9 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     @Override
     public void afterEach(ExtensionContext context) throws Exception {
-        failed |= context.getExecutionException().isPresent();
+        failed |= context.getExecutionException()
+                .filter(error -> !(error instanceof TestAbortedException))
+                .isPresent();
         if (!sharedByClass) {
             releaseResources();
         }
