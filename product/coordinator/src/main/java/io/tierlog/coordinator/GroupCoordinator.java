@@ -180,7 +180,7 @@ public final class GroupCoordinator {
 
     public CompletableFuture<String> deleteGroup(String groupId) {
         return submitRequest(
-                groupId, GroupOperation.createWrite(groups -> AdminRequests.deleteGroup(groups.table(), groupId)));
+                groupId, GroupOperation.createWrite(groups -> groups.offsets().deleteGroup(groupId)));
     }
 
     /** Lists the groups of the partitions that this broker leads. It fails with a retriable error rather than omit any. */

@@ -22,9 +22,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,7 @@ final class FakeBroker implements CoordinatorHost {
     final Simulation simulation;
     final GroupCoordinator coordinator;
     final NavigableMap<Long, ByteBuffer> batches = new TreeMap<>();
+    final Set<Long> blockedMarkerProducerIds = new HashSet<>();
     AppendFault nextAppendFault = AppendFault.NONE;
     boolean confirmsLeadership = true;
     boolean hasController = true;
@@ -74,6 +77,7 @@ final class FakeBroker implements CoordinatorHost {
     private long highWatermark;
     private long remoteEndOffset;
     private long clusterTimeMs;
+    private long nextProducerId;
     private int leaderEpoch;
 
     FakeBroker() {
@@ -161,6 +165,14 @@ final class FakeBroker implements CoordinatorHost {
     void failOver() {
         changeLeader();
         waitUntilLoaded();
+    }
+
+    /** Replaces the log by that of {@code source}, which has the same seed and so the same topic ids. */
+    void loadLogOf(FakeBroker source) {
+        batches.clear();
+        batches.putAll(source.batches);
+        truncateLog(source.highWatermark);
+        failOver();
     }
 
     void uploadLog() {
@@ -399,11 +411,16 @@ final class FakeBroker implements CoordinatorHost {
 
     @Override
     public CompletableFuture<ControllerRequest.ProducerIdBlock> allocateProducerIds() {
-        throw new AssertionError("Groups need no producer ids");
+        nextProducerId += 1000;
+        return CompletableFuture.completedFuture(new ControllerRequest.ProducerIdBlock(nextProducerId - 1000, 1000));
     }
 
     @Override
     public CompletableFuture<TransactionRequest.Response> sendRequest(TransactionRequest request) {
-        throw new AssertionError("Groups send no " + request);
+        return request instanceof TransactionRequest.Complete complete
+                        && blockedMarkerProducerIds.contains(
+                                complete.outcome().producer().producerId())
+                ? CompletableFuture.failedFuture(new RequestException(Errors.REQUEST_TIMED_OUT, "The link is down"))
+                : coordinator.getTransactions().handleRequest(request);
     }
 }

@@ -125,7 +125,17 @@ public sealed interface GroupRecord {
 
     record TransactionalIdExpired(String transactionalId) implements TransactionRecord {}
 
-    record OffsetsStaged(String groupId, ProducerIdentity producer, long lostEndOffset, List<CommittedOffset> offsets)
+    /**
+     * All offsets that an open transaction has for one group.
+     *
+     * @param sequenceNumbers for each offset, its order among those of all open transactions; empty before version 3
+     */
+    record OffsetsStaged(
+            String groupId,
+            ProducerIdentity producer,
+            long lostEndOffset,
+            List<CommittedOffset> offsets,
+            @AddedField List<Long> sequenceNumbers)
             implements StagingRecord {}
 
     record StagedOffsetsRemoved(long producerId) implements StagingRecord {}

@@ -42,14 +42,13 @@ public final class AdminRequests {
                 Errors.GROUP_ID_NOT_FOUND, "groupId=%s uses the classic protocol".formatted(groupId));
     }
 
-    /** Deletes an empty group with its offsets, and returns its id. */
-    public static String deleteGroup(GroupTable table, String groupId) {
+    /** Deletes an empty group with its committed offsets. */
+    static void deleteGroup(GroupTable table, String groupId) {
         int memberCount = table.requireGroup(groupId).getMembership().getMemberCount();
         if (memberCount > 0) {
             throw new RequestException(
                     Errors.NON_EMPTY_GROUP, "groupId=%s has memberCount=%d".formatted(groupId, memberCount));
         }
         table.deleteGroup(groupId);
-        return groupId;
     }
 }

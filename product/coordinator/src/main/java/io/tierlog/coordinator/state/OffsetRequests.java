@@ -15,6 +15,7 @@ import io.tierlog.metadata.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
@@ -105,6 +106,7 @@ public final class OffsetRequests {
             checkCapacity(request, offsets);
             var record = new GroupRecord.OffsetsCommitted(
                     request.groupId(), imageSupplier.get().clusterTimeMs(), offsets);
+            stagedOffsets.cancelOffsets(request.groupId(), offsets.stream().map(CommittedOffset::partitionId));
             table.applyCommit(record);
             recordWriter.accept(record);
         }
@@ -121,8 +123,12 @@ public final class OffsetRequests {
             members.validateOffsetFetch(request.memberId(), request.memberEpoch());
         }
         OffsetFetchResponseGroup response = new OffsetFetchResponseGroup().setGroupId(request.groupId());
-        for (OffsetFetchRequestTopics requestTopic :
-                request.topics() != null ? request.topics() : listCommittedTopics(group, image)) {
+        for (OffsetFetchRequestTopics requestTopic : request.topics() != null
+                ? request.topics()
+                : listTopics(
+                        group,
+                        requireStable ? stagedOffsets.listStagedPartitions(request.groupId()) : Set.of(),
+                        image)) {
             Topic topic = findTopic(image, requestTopic.topicId(), requestTopic.name());
             var responseTopic = new OffsetFetchResponseTopics()
                     .setTopicId(requestTopic.topicId())
@@ -187,9 +193,17 @@ public final class OffsetRequests {
                     OffsetDeleteResponsePartition::setPartitionIndex);
         }
 
+        stagedOffsets.cancelOffsets(groupId, partitionIds.stream());
         group.removeOffsets(partitionIds);
         recordWriter.accept(new GroupRecord.OffsetsDeleted(groupId, partitionIds));
         return responseTopics;
+    }
+
+    /** Like {@link AdminRequests#deleteGroup}, and also cancels the group's staged offsets. */
+    public String deleteGroup(String groupId) {
+        AdminRequests.deleteGroup(table, groupId);
+        stagedOffsets.cancelOffsets(groupId, stagedOffsets.listStagedPartitions(groupId).stream());
+        return groupId;
     }
 
     /** Returns the topic that a request names by id or, if {@code topicId} is zero, by name. */
@@ -239,23 +253,22 @@ public final class OffsetRequests {
                 Errors.INVALID_COMMIT_OFFSET_SIZE);
     }
 
-    private static List<OffsetFetchRequestTopics> listCommittedTopics(@Nullable Group group, MetadataImage image) {
+    private static List<OffsetFetchRequestTopics> listTopics(
+            @Nullable Group group, Set<PartitionId> stagedPartitions, MetadataImage image) {
+        Set<PartitionId> partitionIds = new TreeSet<>(stagedPartitions);
+        if (group != null) {
+            group.getOffsets().listOffsets().forEach(offset -> partitionIds.add(offset.partitionId()));
+        }
         List<OffsetFetchRequestTopics> topics = new ArrayList<>();
-        TopicIds.groupByTopic(
-                        group == null
-                                ? List.of()
-                                : group.getOffsets().listOffsets().stream()
-                                        .map(CommittedOffset::partitionId)
-                                        .toList())
-                .forEach((topicId, indexes) -> {
-                    Topic topic = image.getVisibleTopic(topicId);
-                    if (topic != null) {
-                        topics.add(new OffsetFetchRequestTopics()
-                                .setTopicId(TopicIds.convertToKafkaId(topicId))
-                                .setName(topic.name())
-                                .setPartitionIndexes(indexes));
-                    }
-                });
+        TopicIds.groupByTopic(partitionIds).forEach((topicId, indexes) -> {
+            Topic topic = image.getVisibleTopic(topicId);
+            if (topic != null) {
+                topics.add(new OffsetFetchRequestTopics()
+                        .setTopicId(TopicIds.convertToKafkaId(topicId))
+                        .setName(topic.name())
+                        .setPartitionIndexes(indexes));
+            }
+        });
         return topics;
     }
 

@@ -11,25 +11,33 @@ import io.tierlog.coordinator.participant.TransactionParticipant;
 import io.tierlog.metadata.MetadataImage;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
 
 /**
  * The offsets that open transactions have sent to the groups of one partition. They become committed offsets with the
- * transaction's marker, which is a record of the same log. Owned by the shard.
+ * transaction's marker, which is a record of the same log. The marker can arrive long after the commit's response, so every
+ * commit or deletion cancels the offsets that were staged before it. Owned by the shard.
  */
 public final class StagedOffsets implements TransactionParticipant.Log {
     private static final int RECORD_BYTES = 512;
-    private static final int OFFSET_BYTES = 256;
-
-    private record GroupPartition(String groupId, PartitionId partitionId) {}
+    private static final int OFFSET_BYTES = 320;
 
     private final GroupTable table;
     private final StateLog log;
@@ -39,7 +47,10 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     /** By producer id and group id. */
     private final Map<Long, Map<String, GroupRecord.OffsetsStaged>> transactions = new LinkedHashMap<>();
 
-    private final Map<GroupPartition, Integer> transactionCounts = new HashMap<>();
+    /** The sequence number of each staged offset, by producer id. */
+    private final Map<String, Map<PartitionId, PMap<Long, Long>>> sequenceNumbersByGroup = new HashMap<>();
+
+    private long nextSequenceNumber = 1;
 
     public StagedOffsets(GroupTable table, StateLog log, StateBudget budget, Supplier<MetadataImage> imageSupplier) {
         this.table = table;
@@ -60,13 +71,13 @@ public final class StagedOffsets implements TransactionParticipant.Log {
                 GroupRecord.OffsetsStaged replaced = transactions
                         .computeIfAbsent(staged.producer().producerId(), _ -> new LinkedHashMap<>())
                         .put(staged.groupId(), staged);
-                countOffsets(staged, 1);
                 if (replaced != null) {
-                    countOffsets(replaced, -1);
+                    removeFromIndex(replaced);
                 }
+                addToIndex(staged);
             }
             case GroupRecord.StagedOffsetsRemoved(long producerId) -> {
-                listRecords(producerId).forEach(staged -> countOffsets(staged, -1));
+                listRecords(producerId).forEach(this::removeFromIndex);
                 transactions.remove(producerId);
             }
         }
@@ -81,7 +92,11 @@ public final class StagedOffsets implements TransactionParticipant.Log {
                             .forEach(staged -> log.writeRecord(
                                     precedesLostTail(producerId)
                                             ? new GroupRecord.OffsetsStaged(
-                                                    staged.groupId(), staged.producer(), -1, staged.offsets())
+                                                    staged.groupId(),
+                                                    staged.producer(),
+                                                    -1,
+                                                    staged.offsets(),
+                                                    staged.sequenceNumbers())
                                             : staged));
                     return listRecords(producerId).stream()
                             .mapToInt(staged -> staged.offsets().size())
@@ -126,7 +141,16 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     }
 
     boolean hasStagedOffset(String groupId, PartitionId partitionId) {
-        return !transactionCounts.isEmpty() && transactionCounts.containsKey(new GroupPartition(groupId, partitionId));
+        return listStagedPartitions(groupId).contains(partitionId);
+    }
+
+    Set<PartitionId> listStagedPartitions(String groupId) {
+        return sequenceNumbersByGroup.getOrDefault(groupId, Map.of()).keySet();
+    }
+
+    /** Removes the offsets of {@code partitionIds} from every open transaction. */
+    void cancelOffsets(String groupId, Stream<PartitionId> partitionIds) {
+        cancelOffsetsBelow(groupId, partitionIds, _ -> nextSequenceNumber);
     }
 
     /** Adds {@code offsets} to those that the open transaction of {@code producer} has for the group. */
@@ -141,11 +165,72 @@ public final class StagedOffsets implements TransactionParticipant.Log {
         Map<PartitionId, CommittedOffset> merged = new LinkedHashMap<>();
         Stream.concat(earlier == null ? Stream.empty() : earlier.offsets().stream(), offsets.stream())
                 .forEach(offset -> merged.put(offset.partitionId(), offset));
+        Set<PartitionId> changedPartitions =
+                offsets.stream().map(CommittedOffset::partitionId).collect(Collectors.toSet());
         writeRecord(new GroupRecord.OffsetsStaged(
-                groupId, producer, log.findLostEndOffset(), List.copyOf(merged.values())));
+                groupId,
+                producer,
+                log.findLostEndOffset(),
+                List.copyOf(merged.values()),
+                merged.keySet().stream()
+                        .map(partitionId -> changedPartitions.contains(partitionId)
+                                ? nextSequenceNumber
+                                : getSequenceNumber(groupId, partitionId, producer.producerId()))
+                        .toList()));
+    }
+
+    /** A record without offsets stays, because its transaction is still open. */
+    private void cancelOffsetsBelow(
+            String groupId, Stream<PartitionId> partitionIds, ToLongFunction<PartitionId> getEndSequenceNumber) {
+        if (!sequenceNumbersByGroup.containsKey(groupId)) {
+            return;
+        }
+        Map<Long, Set<PartitionId>> canceledByProducerId = new TreeMap<>();
+        partitionIds.forEach(partitionId -> getSequenceNumbers(groupId, partitionId)
+                .forEach((producerId, sequenceNumber) -> {
+                    if (sequenceNumber < getEndSequenceNumber.applyAsLong(partitionId)) {
+                        canceledByProducerId
+                                .computeIfAbsent(producerId, _ -> new HashSet<>())
+                                .add(partitionId);
+                    }
+                }));
+        canceledByProducerId.forEach((producerId, canceled) -> {
+            GroupRecord.OffsetsStaged staged = Objects.requireNonNull(
+                    transactions.getOrDefault(producerId, Map.of()).get(groupId));
+            List<CommittedOffset> remaining = staged.offsets().stream()
+                    .filter(offset -> !canceled.contains(offset.partitionId()))
+                    .toList();
+            writeRecord(new GroupRecord.OffsetsStaged(
+                    groupId,
+                    staged.producer(),
+                    staged.lostEndOffset(),
+                    remaining,
+                    remaining.stream()
+                            .map(offset -> getSequenceNumber(groupId, offset.partitionId(), producerId))
+                            .toList()));
+        });
+    }
+
+    private PMap<Long, Long> getSequenceNumbers(String groupId, PartitionId partitionId) {
+        return sequenceNumbersByGroup
+                .getOrDefault(groupId, Map.of())
+                .getOrDefault(partitionId, TreePMap.<Long, Long>empty());
+    }
+
+    private long getSequenceNumber(String groupId, PartitionId partitionId, long producerId) {
+        return Objects.requireNonNull(getSequenceNumbers(groupId, partitionId).get(producerId));
     }
 
     private void commitOffsets(GroupRecord.OffsetsStaged staged) {
+        if (staged.offsets().isEmpty()) {
+            // An empty commit would create a deleted group again.
+            return;
+        }
+        cancelOffsetsBelow(
+                staged.groupId(),
+                staged.offsets().stream().map(CommittedOffset::partitionId),
+                partitionId -> getSequenceNumber(
+                        staged.groupId(), partitionId, staged.producer().producerId()));
         MetadataImage image = imageSupplier.get();
         var commit = new GroupRecord.OffsetsCommitted(
                 staged.groupId(),
@@ -166,12 +251,36 @@ public final class StagedOffsets implements TransactionParticipant.Log {
         return transactions.getOrDefault(producerId, Map.of()).values();
     }
 
-    private void countOffsets(GroupRecord.OffsetsStaged staged, int sign) {
-        budget.addOffsetBytes(sign * estimateBytes(staged.groupId(), staged.offsets()));
+    private void addToIndex(GroupRecord.OffsetsStaged staged) {
+        budget.addOffsetBytes(estimateBytes(staged.groupId(), staged.offsets()));
+        Iterator<Long> sequenceNumbers = staged.sequenceNumbers().iterator();
         for (CommittedOffset offset : staged.offsets()) {
-            GroupPartition key = new GroupPartition(staged.groupId(), offset.partitionId());
-            transactionCounts.merge(key, sign, Integer::sum);
-            transactionCounts.remove(key, 0);
+            long sequenceNumber = sequenceNumbers.hasNext() ? sequenceNumbers.next() : 0;
+            nextSequenceNumber = Math.max(nextSequenceNumber, sequenceNumber + 1);
+            setSequenceNumbers(
+                    staged.groupId(),
+                    offset.partitionId(),
+                    getSequenceNumbers(staged.groupId(), offset.partitionId())
+                            .plus(staged.producer().producerId(), sequenceNumber));
+        }
+    }
+
+    private void removeFromIndex(GroupRecord.OffsetsStaged staged) {
+        budget.addOffsetBytes(-estimateBytes(staged.groupId(), staged.offsets()));
+        for (CommittedOffset offset : staged.offsets()) {
+            setSequenceNumbers(
+                    staged.groupId(),
+                    offset.partitionId(),
+                    getSequenceNumbers(staged.groupId(), offset.partitionId())
+                            .minus(staged.producer().producerId()));
+        }
+    }
+
+    private void setSequenceNumbers(String groupId, PartitionId partitionId, PMap<Long, Long> sequenceNumbers) {
+        var partitions = sequenceNumbersByGroup.computeIfAbsent(groupId, _ -> new HashMap<>());
+        partitions.compute(partitionId, (_, _) -> sequenceNumbers.isEmpty() ? null : sequenceNumbers);
+        if (partitions.isEmpty()) {
+            sequenceNumbersByGroup.remove(groupId);
         }
     }
 

@@ -44,7 +44,7 @@ class EntryCodecFuzzTest {
             new GroupRecord.ParticipantsAdded("billing", PARTICIPANTS, false),
             new GroupRecord.TransactionalIdExpired("billing"),
             new GroupRecord.OffsetsStaged(
-                    "group", PRODUCER, 0, List.of(new GroupRecord.CommittedOffset(PARTITION, 7, 1, ""))),
+                    "group", PRODUCER, 0, List.of(new GroupRecord.CommittedOffset(PARTITION, 7, 1, "")), List.of(3L)),
             new GroupRecord.StagedOffsetsRemoved(7),
             new GroupRecord.CheckpointCompleted(9),
             new GroupRecord.OffsetsCommitted(
