@@ -26,6 +26,7 @@ public final class CompactedObjectEncoder {
     private long chunkStartOffset;
     private long maxTimestamp = Long.MIN_VALUE;
     private long nextPosition;
+    private long drainedBytes;
     private long nextBatchPosition;
     private long checksum = RecordBatches.INITIAL_CHECKSUM;
     private @Nullable SegmentFooter footer;
@@ -37,20 +38,24 @@ public final class CompactedObjectEncoder {
         this.chunkStartOffset = identity.startOffset();
     }
 
-    /** Adds the batch at index 0 of {@code batch}, which starts where the previous one ends. */
+    /** Adds the batch at index 0 of {@code batch}, which starts where the previous one ends. It may keep the unpooled buffer. */
     public void addBatch(ByteBuf batch) {
         if (openChunk.isReadable() && openChunk.readableBytes() + batch.readableBytes() > chunkBytes) {
             closeChunk();
         }
         checksum = RecordBatches.updateChecksum(checksum, batch, 0);
         maxTimestamp = Math.max(maxTimestamp, RecordBatches.getMaxTimestamp(batch, 0));
-        openChunk.writeBytes(batch);
+        if (batch.readableBytes() > chunkBytes) {
+            openChunk = batch;
+        } else {
+            openChunk.writeBytes(batch);
+        }
     }
 
     /** Ends the object, after at least one batch. */
     public void finishObject(byte[] producerSnapshot) {
         closeChunk();
-        StoredBlock snapshotBlock = addBlock(Unpooled.wrappedBuffer(producerSnapshot));
+        StoredBlock snapshotBlock = addBlock(Unpooled.wrappedBuffer(producerSnapshot), producerSnapshot.length > 0);
         footer = new SegmentFooter(
                 identity,
                 RemoteSegment.COMPACTED_EPOCH,
@@ -65,11 +70,18 @@ public final class CompactedObjectEncoder {
     public void drainBytes(ByteBuf part, int partBytes) {
         while (!pendingBlocks.isEmpty() && part.readableBytes() < partBytes) {
             ByteBuf block = pendingBlocks.getFirst();
-            part.writeBytes(block, Math.min(block.readableBytes(), partBytes - part.readableBytes()));
+            int length = Math.min(block.readableBytes(), partBytes - part.readableBytes());
+            part.writeBytes(block, length);
+            drainedBytes += length;
             if (!block.isReadable()) {
                 pendingBlocks.removeFirst();
             }
         }
+    }
+
+    /** Returns the size of the blocks that await {@link #drainBytes}, before {@link #finishObject}. */
+    public long getPendingBytes() {
+        return nextPosition - drainedBytes;
     }
 
     /** Returns whether the object has ended and all of its bytes are drained. */
@@ -84,7 +96,9 @@ public final class CompactedObjectEncoder {
 
     private void closeChunk() {
         long endOffset = RecordBatches.findEndOffset(openChunk);
-        StoredBlock block = addBlock(openChunk);
+        // Compression takes three further copies on the heap, and gains little for one large compressed batch.
+        StoredBlock block = addBlock(
+                openChunk, openChunk.readableBytes() <= chunkBytes || RecordBatches.getCodecId(openChunk, 0) == 0);
         chunks.add(new Chunk(chunkStartOffset, endOffset, maxTimestamp, nextBatchPosition, block));
         nextBatchPosition += block.sizeBytes();
         chunkStartOffset = endOffset;
@@ -92,8 +106,8 @@ public final class CompactedObjectEncoder {
         openChunk = Unpooled.buffer();
     }
 
-    private StoredBlock addBlock(ByteBuf contents) {
-        ByteBuf compressed = contents.isReadable() ? codec.compressBlock(contents) : null;
+    private StoredBlock addBlock(ByteBuf contents, boolean isCompressible) {
+        ByteBuf compressed = isCompressible ? codec.compressBlock(contents) : null;
         ByteBuf stored = compressed != null ? compressed : contents;
         StoredBlock block = new StoredBlock(
                 nextPosition,

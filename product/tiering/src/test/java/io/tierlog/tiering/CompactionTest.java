@@ -2,7 +2,10 @@ package io.tierlog.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdOutputStream;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.RecordBatches;
@@ -15,12 +18,16 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.compaction.CompactorConfig;
+import io.tierlog.tiering.read.ColdReadConfig;
+import io.tierlog.tiering.upload.UploadConfig;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.HistoryVerifier;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +47,7 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka's own decoder reads the results. */
@@ -270,6 +278,150 @@ class CompactionTest {
         assertThat(fixture.getRemoteLog(0).pages()).isNotEmpty();
         assertThat(fixture.getRemoteLog(0).getRetainedStartOffset()).isEqualTo(2);
         assertThat(getState().replacementCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1_500_000, 5_000_000})
+    void declaresTheContentSizeOfZstdFrames(int valueBytes) {
+        createLargeBatchFixture();
+        appendRecords(
+                MemoryRecords.withRecords(Compression.zstd().build(), createRecord("large", new byte[valueBytes])));
+
+        ByteBuf batch = compactAndReadBatches().getFirst();
+
+        byte[] frame = ByteBufUtil.getBytes(batch.skipBytes(RecordBatches.HEADER_BYTES));
+        assertThat(Zstd.getFrameContentSize(frame)).isGreaterThan(valueBytes);
+        assertThat(Zstd.decompress(frame, 2 * valueBytes)).hasSize((int) Zstd.getFrameContentSize(frame));
+    }
+
+    /** The values repeat at a distance above the window of zstd's default level. */
+    @ParameterizedTest
+    @CsvSource({"1, 8, false", "1, 8, true", "8, 1, false", "8, 1, true"})
+    void doesNotExpandABatchWithALargeWindow(int recordCount, int repetitionCount, boolean hasSupersededRecord)
+            throws IOException {
+        createLargeBatchFixture();
+        byte[] block = Arrays.copyOf(createRandomBytes(8_000), 2_500_000);
+        ByteBuffer value = ByteBuffer.allocate(repetitionCount * block.length);
+        IntStream.range(0, repetitionCount).forEach(_ -> value.put(block));
+        List<SimpleRecord> records = new ArrayList<>(hasSupersededRecord ? List.of(parseRecord("a=0")) : List.of());
+        IntStream.range(0, recordCount).forEach(index -> records.add(createRecord("large-" + index, value.array())));
+        appendRecords(MemoryRecords.withRecords(Compression.NONE, parseRecord("a=first")));
+        fixture.appendBatch(0, compressWithLargeWindow(records));
+
+        List<ByteBuf> batches = compactAndReadBatches();
+
+        assertThat(batches.stream().mapToInt(ByteBuf::readableBytes).sum()).isLessThan(12_000);
+        List<Record> survivors = decodeRecords(batches);
+        assertThat(survivors).hasSize(recordCount + 1);
+        for (int index = 0; index < recordCount; index++) {
+            assertThat(survivors.get(index).offset()).isEqualTo(index + (hasSupersededRecord ? 2 : 1));
+            assertThat(survivors.get(index).value()).isEqualTo(value.clear());
+        }
+    }
+
+    /** With zstd, the small source batches expand so much that one download is encoded in several steps. */
+    @ParameterizedTest
+    @CsvSource({"gzip, 1, 250", "lz4, 1, 250", "zstd, 1, 250", "zstd, 24, 200"})
+    void keepsTheSurvivorsOfHighlyCompressedBatches(String codec, int batchCount, int recordCount) {
+        createLargeBatchFixture();
+        byte[] value = Arrays.copyOf(createRandomBytes(codec.equals("zstd") ? 8_000 : 10), 9_000);
+        for (int batch = 0; batch < batchCount; batch++) {
+            appendRecords(MemoryRecords.withRecords(
+                    Compression.of(codec).build(),
+                    IntStream.range(batch * recordCount, (batch + 1) * recordCount)
+                            .mapToObj(index -> createRecord(index == 1 ? "a" : "key-" + index, value))
+                            .toArray(SimpleRecord[]::new)));
+        }
+
+        assertThat(decodeRecords(compactAndReadBatches()))
+                .filteredOn(record -> record.value().equals(ByteBuffer.wrap(value)))
+                .map(record -> (int) record.offset())
+                .isEqualTo(IntStream.range(0, batchCount * recordCount)
+                        .filter(index -> index != 1)
+                        .boxed()
+                        .toList());
+    }
+
+    /** Sarama ignores a negative base timestamp, and holds a delta as 64-bit nanoseconds. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, -86_400_000, Long.MIN_VALUE, 1_800_000_000_000_000L, Long.MAX_VALUE})
+    void keepsAnUnusualTimestampApartFromOtherRecords(long timestamp) {
+        createLargeBatchFixture();
+        for (String key : List.of("first", "second")) {
+            ByteBuf batch = Unpooled.copiedBuffer(MemoryRecords.withRecords(Compression.NONE, parseRecord(key + "=1"))
+                    .buffer());
+            batch.setLong(RecordBatches.MAX_TIMESTAMP_INDEX - Long.BYTES, timestamp);
+            batch.setLong(RecordBatches.MAX_TIMESTAMP_INDEX, Math.max(-1, timestamp));
+            RecordBatches.updateLengthAndCrc(batch);
+            fixture.appendBatch(0, batch);
+            appendRecords(MemoryRecords.withRecords(Compression.NONE, parseRecord("after-" + key + "=1")));
+        }
+
+        List<ByteBuf> batches = compactAndReadBatches();
+
+        assertThat(decodeRecords(batches))
+                .map(Record::timestamp)
+                .containsExactly(timestamp, 1000L, timestamp, 1000L, 1000L);
+        assertThat(batches)
+                .map(batch -> RecordBatches.getBaseTimestamp(batch, 0))
+                .containsExactly(timestamp, 1000L, timestamp, 1000L);
+    }
+
+    private void createLargeBatchFixture() {
+        TieringConfig tiny = TieringFixture.TINY_CONFIG;
+        var config = new TieringConfig(
+                tiny.dataDirectory(),
+                tiny.localCapacityBytes(),
+                16 << 10,
+                new UploadConfig(1 << 20, 8 << 20, 2, 12),
+                new ColdReadConfig(1 << 20, 16 << 20, 8 << 20, 16 << 20, 4 << 20, 4 << 20),
+                tiny.scrub(),
+                new CompactorConfig(16 << 20, tiny.compactor().passInterval()));
+        fixture = new TieringFixture(1, "events", 1, config, "cleanup.policy=compact", "min.cleanable.dirty.ratio=0");
+    }
+
+    /** Ends the segment with two records of the key {@code a}, so that it is rewritten. */
+    private List<ByteBuf> compactAndReadBatches() {
+        writeSegment("a=1", "a=2");
+        long endOffset = fixture.leader.logs.getFirst().getHighWatermark();
+        fixture.simulation.runUntil(() -> getState().cleanEndOffset() == endOffset, Duration.ofMinutes(1));
+        List<ByteBuf> result = new ArrayList<>();
+        for (long offset = 0; offset < endOffset; offset = RecordBatches.findEndOffset(result.getLast())) {
+            ByteBuf batches = fixture.simulation.await(fixture.startRead(0, offset, 4096, "reader"));
+            TestBatches.splitBatches(batches).forEach(batch -> result.add(Unpooled.copiedBuffer(batch)));
+            batches.release();
+        }
+        checkVerification();
+        return result;
+    }
+
+    private byte[] createRandomBytes(int length) {
+        byte[] bytes = new byte[length];
+        fixture.random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private static SimpleRecord createRecord(String key, byte[] value) {
+        return new SimpleRecord(1000, encodeText(key), value);
+    }
+
+    private static List<Record> decodeRecords(List<ByteBuf> batches) {
+        List<Record> records = new ArrayList<>();
+        batches.forEach(batch ->
+                MemoryRecords.readableRecords(batch.nioBuffer()).records().forEach(records::add));
+        return records;
+    }
+
+    private static ByteBuf compressWithLargeWindow(List<SimpleRecord> records) throws IOException {
+        ByteBuf plain =
+                Unpooled.wrappedBuffer(MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new))
+                        .buffer());
+        ByteBuf batch = Unpooled.buffer().writeBytes(plain, RecordBatches.HEADER_BYTES);
+        try (var stream = new ZstdOutputStream(new ByteBufOutputStream(batch)).setLong(23)) {
+            plain.readBytes(stream, plain.readableBytes());
+        }
+        RecordBatches.updateLengthAndCrc(batch.setShort(RecordBatches.ATTRIBUTES_INDEX, CompressionType.ZSTD.id));
+        return batch;
     }
 
     private void createFixture(String... settings) {

@@ -132,6 +132,19 @@ public final class RecordBatches {
         return buffer.getInt(index + RECORD_COUNT_INDEX);
     }
 
+    /** Sets the base timestamp, which the batch's CRC covers. */
+    public static void setBaseTimestamp(ByteBuf buffer, int index, long timestamp) {
+        buffer.setLong(index + BASE_TIMESTAMP_INDEX, timestamp);
+    }
+
+    /** Sets the length and the CRC of the batch that occupies {@code batch} from index 0 to its writer index. */
+    public static void updateLengthAndCrc(ByteBuf batch) {
+        batch.setInt(LENGTH_INDEX, batch.writerIndex() - SIZE_PREFIX_BYTES);
+        batch.setInt(
+                CRC_INDEX,
+                Checksums.computeCrc32c(batch.nioBuffer(ATTRIBUTES_INDEX, batch.writerIndex() - ATTRIBUTES_INDEX)));
+    }
+
     /** Sets the two fields that a leader assigns. The batch's CRC does not cover them. */
     public static void assignPosition(ByteBuf buffer, int index, long baseOffset, int leaderEpoch) {
         buffer.setLong(index, baseOffset);

@@ -2,7 +2,6 @@ package io.tierlog.storage.batch;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
-import io.tierlog.common.format.Checksums;
 import io.tierlog.common.format.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,22 +15,19 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 public final class BatchRecompressor {
     private static final int COPY_BYTES = 16 << 10;
 
-    /** A stream of a higher level allocates up to 700 MiB of native memory, whatever the size of the batch is. */
-    private static final int MAX_ZSTD_LEVEL = 9;
-
     private BatchRecompressor() {}
 
     /**
      * Returns an unpooled copy of the validated {@code batch} with the codec {@code codecId}.
      *
-     * @throws RequestException with {@code MESSAGE_TOO_LARGE} if the copy exceeds {@code maxMessageBytes}
+     * @throws RequestException with {@code MESSAGE_TOO_LARGE} if the copy exceeds {@code maxMessageBytes} or the codec's limit
      */
     public static ByteBuf recompressBatch(ByteBuf batch, int codecId, int level, int maxMessageBytes) {
         int index = batch.readerIndex();
         ByteBuffer records =
                 batch.nioBuffer(index + RecordBatches.HEADER_BYTES, batch.readableBytes() - RecordBatches.HEADER_BYTES);
         Compression compression = createCompression(CompressionType.forId(codecId), level);
-        BatchOutput output = new BatchOutput(compression, records.remaining());
+        BatchOutput output = BatchOutput.createOutput(compression, records.remaining());
         ByteBuf copy;
         try (InputStream input = Compression.of(CompressionType.forId(RecordBatches.getCodecId(batch, index)))
                 .build()
@@ -52,17 +48,17 @@ public final class BatchRecompressor {
                     "With the topic's codec=%s, the batch exceeds max.message.bytes=%d"
                             .formatted(compression.type(), maxMessageBytes));
         }
+        if (compression.type() == CompressionType.ZSTD && output.getStream().size() > ZstdFrame.MAX_DECLARED_BYTES) {
+            throw new RequestException(
+                    Errors.MESSAGE_TOO_LARGE,
+                    "The records have decompressedBytes=%d; the limit of the topic's codec=zstd is %d"
+                            .formatted(output.getStream().size(), ZstdFrame.MAX_DECLARED_BYTES));
+        }
         copy.setBytes(0, batch, index, RecordBatches.HEADER_BYTES);
-        copy.setInt(
-                RecordBatches.SIZE_PREFIX_BYTES - Integer.BYTES,
-                copy.readableBytes() - RecordBatches.SIZE_PREFIX_BYTES);
         copy.setShort(
                 RecordBatches.ATTRIBUTES_INDEX,
                 (RecordBatches.getAttributes(batch, index) & ~RecordBatches.CODEC_MASK) | codecId);
-        copy.setInt(
-                RecordBatches.CRC_INDEX,
-                Checksums.computeCrc32c(copy.nioBuffer(
-                        RecordBatches.ATTRIBUTES_INDEX, copy.readableBytes() - RecordBatches.ATTRIBUTES_INDEX)));
+        RecordBatches.updateLengthAndCrc(copy);
         return copy;
     }
 
@@ -72,7 +68,9 @@ public final class BatchRecompressor {
             case GZIP -> Compression.gzip().level(level == 0 ? 1 : level).build();
             case LZ4 -> Compression.lz4().level(level).build();
             case ZSTD ->
-                Compression.zstd().level(Math.min(level, MAX_ZSTD_LEVEL)).build();
+                Compression.zstd()
+                        .level(Math.min(level, BatchOutput.MAX_ZSTD_LEVEL))
+                        .build();
         };
     }
 }

@@ -2,20 +2,22 @@ package io.tierlog.storage.batch;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.RecordBatches;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Reads the records of verified batches, in memory that does not depend on their decompressed size. Not thread-safe. */
 public final class StoredRecordReader {
-    /** Is called once for each record. It may call either {@link #copyKey} or {@link BatchBuilder#addRecord}, once. */
+    /** Is called once for each record. It may call either {@link #copyKey} or {@link #copyFields}, once. */
     public interface RecordVisitor {
         void visitRecord(int recordIndex, long offset) throws IOException;
     }
 
+    private static final int COPY_STEP_BYTES = 64 << 10;
+
     private final RecordScanner scanner = new RecordScanner();
     private long timestamp;
+    private long previousDecompressedBytes;
 
     /** Visits the records of the batch at {@code index}. */
     public void readBatch(ByteBuf batches, int index, RecordVisitor visitor) throws IOException {
@@ -24,6 +26,7 @@ public final class StoredRecordReader {
         long maxTimestamp = RecordBatches.getMaxTimestamp(batches, index);
         boolean hasLogAppendTime = RecordBatches.hasLogAppendTime(batches, index);
         int recordCount = RecordBatches.getRecordCount(batches, index);
+        previousDecompressedBytes = scanner.getDecompressedBytes();
         try {
             scanner.openStoredBatch(batches, index);
             for (int recordIndex = 0; recordIndex < recordCount; recordIndex++) {
@@ -47,6 +50,11 @@ public final class StoredRecordReader {
         return scanner.readFieldLength("valueLength", -1) < 0;
     }
 
+    /** Returns the decompressed size of the records of the compressed batch that was read last. */
+    int getDecompressedBytes() {
+        return Math.toIntExact(scanner.getDecompressedBytes() - previousDecompressedBytes);
+    }
+
     long getTimestamp() {
         return timestamp;
     }
@@ -56,9 +64,14 @@ public final class StoredRecordReader {
         return ByteUtils.sizeOfVarint(scanner.getKeyLength()) + scanner.getRemainingRecordBytes();
     }
 
-    /** Writes the encoded key, value and headers of the current record. */
-    void copyFields(DataOutputStream output) throws IOException {
-        ByteUtils.writeVarint(scanner.getKeyLength(), output);
-        scanner.copyBytes(scanner.getRemainingRecordBytes(), output);
+    /** Writes the encoded key, value and headers of the current record. It throws once {@code output} exceeds {@code maxOutputBytes}. */
+    void copyFields(BatchOutput output, int maxOutputBytes) throws IOException {
+        ByteUtils.writeVarint(scanner.getKeyLength(), output.getStream());
+        while (scanner.getRemainingRecordBytes() > 0) {
+            scanner.copyBytes(Math.min(scanner.getRemainingRecordBytes(), COPY_STEP_BYTES), output.getStream());
+            if (output.getSizeBytes() > maxOutputBytes) {
+                throw new IOException("A rewritten batch exceeds maxOutputBytes=" + maxOutputBytes);
+            }
+        }
     }
 }

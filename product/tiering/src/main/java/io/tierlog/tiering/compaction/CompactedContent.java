@@ -7,7 +7,6 @@ import io.tierlog.objectformat.CompactedObjectEncoder;
 import io.tierlog.objectformat.SegmentCheck;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.storage.batch.BatchBuilder;
-import io.tierlog.storage.batch.StoredRecordReader;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.upload.CompactedUploads;
 import java.io.IOException;
@@ -21,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class CompactedContent implements CompactedUploads.Content {
     private static final int BATCHES_PER_CHUNK = 4;
 
+    /** Rewritten records can be larger than their source. From this backlog on, the next chunk waits for the upload. */
+    private static final int PAUSE_PENDING_BYTES = 4 << 20;
+
+    /** A chunk that expands beyond this fails the pass. */
+    private static final int MAX_PENDING_BYTES = 2 * RecordBatches.MAX_BATCH_BYTES;
+
     private final CompactionResources resources;
     private final SourceReader sourceReader;
     private final RemoteChain chain;
@@ -28,9 +33,7 @@ final class CompactedContent implements CompactedUploads.Content {
     private final RemoteSegment lastEntry;
     private final CompactedObjectEncoder encoder;
     private final BatchBuilder batchBuilder;
-    private final StoredRecordReader recordReader = new StoredRecordReader();
     private SourceReader.@Nullable Cursor cursor;
-    private int lastEpoch;
 
     CompactedContent(
             CompactionResources resources,
@@ -86,7 +89,7 @@ final class CompactedContent implements CompactedUploads.Content {
     private CompletableFuture<?> encodeNextRange() {
         SourceReader.Cursor current = cursor;
         if (current != null && current.hasNextRange()) {
-            return current.visitNextRange();
+            return current.visitNextRange(() -> encoder.getPendingBytes() >= PAUSE_PENDING_BYTES);
         }
         if (current == null || sources.hasNext()) {
             SourceSegment source = sources.next();
@@ -100,7 +103,7 @@ final class CompactedContent implements CompactedUploads.Content {
         return current.footer
                 .readProducerSnapshot(sourceReader, resources.codec)
                 .thenCompose(snapshot -> sourceReader.runTask(() -> {
-                    batchBuilder.finishRange(lastEntry.endOffset(), lastEpoch);
+                    batchBuilder.finishRange(lastEntry.endOffset());
                     encoder.finishObject(snapshot);
                     return encoder;
                 }));
@@ -108,12 +111,13 @@ final class CompactedContent implements CompactedUploads.Content {
 
     private void copyRecords(SourceSegment source, ByteBuf batches, int index, int firstRecordIndex)
             throws IOException {
-        BatchBuilder.Attributes attributes = BatchBuilder.Attributes.readAttributes(batches, index);
-        lastEpoch = attributes.leaderEpoch();
-        recordReader.readBatch(batches, index, (recordIndex, offset) -> {
-            if (!source.removedRecords.get(firstRecordIndex + recordIndex)) {
-                batchBuilder.addRecord(attributes, offset, recordReader);
-            }
-        });
+        batchBuilder.addBatch(
+                batches.slice(index, RecordBatches.getSizeBytes(batches, index)),
+                source.removedRecords.get(
+                        firstRecordIndex, firstRecordIndex + RecordBatches.getRecordCount(batches, index)));
+        if (encoder.getPendingBytes() > MAX_PENDING_BYTES) {
+            throw new IOException("The rewritten records up to offset=%d exceed maxPendingBytes=%d"
+                    .formatted(RecordBatches.getEndOffset(batches, index), MAX_PENDING_BYTES));
+        }
     }
 }

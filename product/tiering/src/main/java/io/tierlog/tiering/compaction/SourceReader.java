@@ -14,7 +14,6 @@ import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.health.StoreHealth;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -115,22 +114,28 @@ final class SourceReader implements ObjectReader {
 
         /** Passes the batches of one GET to the visitor. */
         CompletableFuture<?> visitNextRange() {
+            return visitNextRange(() -> false);
+        }
+
+        /** Like {@link #visitNextRange()}, but ends after a chunk if {@code isPaused} holds. The next GET repeats the others. */
+        CompletableFuture<?> visitNextRange(BooleanSupplier isPaused) {
             List<Chunk> chunks = footer.chunks();
             long maxBatchPosition =
                     chunks.get(chunkIndex).batchPosition() + resources.coldReads.getMaxReadBytes() * 3L / 4;
             int endIndex = SortedLists.findFirstAbove(chunks, Chunk::batchPosition, maxBatchPosition);
             List<Chunk> rangeChunks = chunks.subList(chunkIndex, endIndex);
-            chunkIndex = endIndex;
             String key = footer.identity().formatKey();
             long position = rangeChunks.getFirst().block().position();
             int length = Math.toIntExact(rangeChunks.getLast().block().getEndPosition() - position);
             // A repeated download continues at the chunk that failed its verification.
-            ArrayDeque<Chunk> unvisitedChunks = new ArrayDeque<>(rangeChunks);
             return readRange(key, position, length, response -> {
-                while (!unvisitedChunks.isEmpty()) {
+                while (chunkIndex < endIndex) {
                     visitChunk(resources.codec.decodeChunk(
-                            unvisitedChunks.getFirst(), footer.dataEpoch(), response, position, key));
-                    unvisitedChunks.removeFirst();
+                            chunks.get(chunkIndex), footer.dataEpoch(), response, position, key));
+                    chunkIndex++;
+                    if (isPaused.getAsBoolean()) {
+                        break;
+                    }
                 }
                 return this;
             });
