@@ -1,6 +1,7 @@
 package io.tierlog.metadata;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.AddedField;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +10,16 @@ import java.util.UUID;
 /**
  * The brokers, topics and partition states of the image at {@code index} of {@code generation}. A broker stores it
  * beside its logs, so that a restore from an older snapshot can locate the records.
+ *
+ * @param unconfirmedOrigins the partitions that have their replicas from an earlier generation
  */
 public record AssignmentSnapshot(
-        UUID clusterId, int generation, long index, List<BrokerRegistration> brokers, List<TopicAssignment> topics) {
+        UUID clusterId,
+        int generation,
+        long index,
+        List<BrokerRegistration> brokers,
+        List<TopicAssignment> topics,
+        @AddedField List<AssignmentOrigin> unconfirmedOrigins) {
     /**
      * One topic with its partitions in index order.
      *
@@ -42,7 +50,8 @@ public record AssignmentSnapshot(
                                         .map(Partition::remoteLog)
                                         .map(log -> Math.min(log.getObsoleteEndOffset(), log.endOffset()))
                                         .toList()))
-                        .toList());
+                        .toList(),
+                AssignmentOrigin.listUnconfirmedOrigins(image));
     }
 
     /** Returns the replicas of each partition that has one on {@code brokerId}. */
@@ -65,7 +74,6 @@ public record AssignmentSnapshot(
         return restore != null
                 && clusterId.equals(image.clusterId())
                 && generation < image.generation()
-                && (generation > restore.generation()
-                        || (generation == restore.generation() && index > restore.index()));
+                && !restore.hasAssignments(generation, index);
     }
 }

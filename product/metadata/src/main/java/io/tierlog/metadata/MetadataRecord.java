@@ -125,7 +125,12 @@ public sealed interface MetadataRecord {
     record CommittedLogsAdvanced(List<CommittedLogEntry> entries) implements MetadataRecord {}
 
     /** Ends the adoption of an {@link AssignmentSnapshot}, whose other records precede it in the same entry. */
-    record AssignmentsAdopted(int generation, long index, List<ReplicaDirectory> directories, List<UUID> topicIds)
+    record AssignmentsAdopted(
+            int generation,
+            long index,
+            List<ReplicaDirectory> directories,
+            List<UUID> topicIds,
+            @AddedField List<AssignmentOrigin> earlierOrigins)
             implements MetadataRecord {}
 
     /** The first registration of a directory after a restore. */

@@ -1,7 +1,12 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.AddedField;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -13,6 +18,8 @@ import java.util.stream.Stream;
  *     at its first registration
  * @param topicIds the topics of earlier generations
  * @param earlierMissingCount the highest {@link #listMissingDirectories} count that an earlier restore ended with
+ * @param earlierIndexes for generations before {@code generation}, the index up to which the image has their assignments
+ * @param earlierOrigins the partitions that have their replicas from such a generation
  */
 public record RestoreState(
         int generation,
@@ -20,7 +27,9 @@ public record RestoreState(
         List<ReplicaDirectory> directories,
         List<MetadataRecord.DirectoryReturned> firstStarts,
         List<UUID> topicIds,
-        int earlierMissingCount) {
+        int earlierMissingCount,
+        @AddedField SortedMap<Integer, Long> earlierIndexes,
+        @AddedField List<AssignmentOrigin> earlierOrigins) {
     public static RestoreState fromSnapshot(MetadataImage snapshot) {
         RestoreState earlier = snapshot.restoreState();
         return new RestoreState(
@@ -28,8 +37,12 @@ public record RestoreState(
                 snapshot.position().index(),
                 listDirectories(snapshot.brokers().values()),
                 List.of(),
-                List.copyOf(snapshot.topics().keySet()),
-                earlier == null ? 0 : earlier.countMissingDirectories());
+                mergeIds(
+                        earlier == null ? List.of() : earlier.topicIds,
+                        snapshot.topics().keySet()),
+                earlier == null ? 0 : earlier.countMissingDirectories(),
+                earlier == null ? new TreeMap<>() : earlier.collectIndexes(),
+                AssignmentOrigin.listUnconfirmedOrigins(snapshot));
     }
 
     public static List<ReplicaDirectory> listDirectories(Collection<BrokerRegistration> brokers) {
@@ -45,21 +58,29 @@ public record RestoreState(
                 .toList();
     }
 
-    /** Returns whether an earlier generation may have committed records to a further partition of the topic, all on missing disks. */
-    public boolean mayLackPartition(UUID topicId, int minIsrSize) {
-        return countMissingDirectories() >= minIsrSize && topicIds.contains(topicId);
+    /** Returns whether an earlier generation may have committed records to a further partition of the topic, on missing disks and unknown brokers. */
+    public boolean mayLackPartition(UUID topicId) {
+        return countMissingDirectories() > 0 && topicIds.contains(topicId);
+    }
+
+    /** Returns whether the image has the assignments of the image at {@code imageIndex} of {@code imageGeneration}. */
+    boolean hasAssignments(int imageGeneration, long imageIndex) {
+        return imageIndex <= collectIndexes().getOrDefault(imageGeneration, Long.MIN_VALUE);
     }
 
     RestoreState withAssignments(MetadataRecord.AssignmentsAdopted adopted) {
+        SortedMap<Integer, Long> indexes = collectIndexes();
+        indexes.put(adopted.generation(), adopted.index());
+        Map.Entry<Integer, Long> latest = Objects.requireNonNull(indexes.pollLastEntry());
         return new RestoreState(
-                adopted.generation(),
-                adopted.index(),
+                latest.getKey(),
+                latest.getValue(),
                 adopted.directories(),
                 firstStarts,
-                Stream.concat(topicIds.stream(), adopted.topicIds().stream())
-                        .distinct()
-                        .toList(),
-                earlierMissingCount);
+                mergeIds(topicIds, adopted.topicIds()),
+                earlierMissingCount,
+                indexes,
+                adopted.earlierOrigins());
     }
 
     RestoreState withFirstStart(MetadataRecord.DirectoryReturned start) {
@@ -69,7 +90,19 @@ public record RestoreState(
                 directories,
                 Stream.concat(firstStarts.stream(), Stream.of(start)).toList(),
                 topicIds,
-                earlierMissingCount);
+                earlierMissingCount,
+                earlierIndexes,
+                earlierOrigins);
+    }
+
+    private SortedMap<Integer, Long> collectIndexes() {
+        SortedMap<Integer, Long> indexes = new TreeMap<>(earlierIndexes);
+        indexes.put(generation, index);
+        return indexes;
+    }
+
+    private static List<UUID> mergeIds(Collection<UUID> firstIds, Collection<UUID> secondIds) {
+        return Stream.concat(firstIds.stream(), secondIds.stream()).distinct().toList();
     }
 
     private int countMissingDirectories() {

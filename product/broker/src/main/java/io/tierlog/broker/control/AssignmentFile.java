@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores an {@link AssignmentSnapshot} whenever an assignment or a topic of this broker changes, or one of its chains
+ * Stores an {@link AssignmentSnapshot} whenever a broker is added, an assignment or a topic of this broker changes, or one of its chains
  * passes deleted records. Writes are asynchronous, and changes during a write share the next one. Owned by the metadata client's loop.
  */
 final class AssignmentFile {
@@ -82,7 +82,10 @@ final class AssignmentFile {
 
     /** Passes each image that has this start's registration. */
     void updateImage(MetadataImage image, List<TopicChange> changes) {
-        changed = changed || latestImage == null || hasOwnChange(changes);
+        changed = changed
+                || latestImage == null
+                || !latestImage.brokers().keySet().containsAll(image.brokers().keySet())
+                || hasOwnChange(changes);
         latestImage = image;
         initialSnapshot = null;
         if (changed && !writing) {

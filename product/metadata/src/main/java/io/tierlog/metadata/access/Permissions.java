@@ -2,6 +2,7 @@ package io.tierlog.metadata.access;
 
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicNames;
+import io.tierlog.metadata.RestoredTopicName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -203,6 +204,11 @@ public final class Permissions {
                 commonLength = nearest.resourceName().length() - 1;
             }
             prefix = prefix.substring(0, Math.clamp(commonLength, 0, prefix.length() - 1));
+        }
+        if (type == ResourceType.TOPIC && RestoredTopicName.matchesName(name)) {
+            // A Deny may cover the topic's real name, so only an Allow for restored topics applies.
+            bindings.removeIf(acl -> acl.permissionType() == AclPermissionType.ALLOW
+                    && !acl.resourceName().startsWith(RestoredTopicName.PREFIX));
         }
         int allowed = combineOperations(bindings, AclPermissionType.ALLOW);
         if ((allowed & IMPLYING_DESCRIBE) != 0) {

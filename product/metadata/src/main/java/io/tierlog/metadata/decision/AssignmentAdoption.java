@@ -1,6 +1,8 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.metadata.TopicConfig;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.AssignmentOrigin;
 import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.AssignmentSnapshot.TopicAssignment;
 import io.tierlog.metadata.BrokerRegistration;
@@ -11,22 +13,31 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.RestoreState;
+import io.tierlog.metadata.RestoredTopicName;
+import io.tierlog.metadata.RetentionLimits;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicPolicy;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * Adds to a restored image what a broker's {@link AssignmentSnapshot} contains beyond it: brokers, topics, partitions and
- * moved replicas. A partition that has had an election or a recovery since the restore keeps its state.
+ * moved replicas. A partition that has had an election or a recovery since the snapshot's {@link AssignmentOrigin}
+ * keeps its state. Each instance adopts one snapshot.
  */
 final class AssignmentAdoption {
 
     private final PendingEntry entry;
     private final Elections elections;
+
+    /** The partitions whose assignment in the image is later than the one in the snapshot. */
+    private final Set<PartitionId> laterPartitions = new HashSet<>();
 
     AssignmentAdoption(PendingEntry entry, Elections elections) {
         this.entry = entry;
@@ -38,33 +49,72 @@ final class AssignmentAdoption {
         if (restore == null || !snapshot.isMissingFrom(entry.getImage())) {
             return;
         }
+        boolean isEarlierGeneration = snapshot.generation() < restore.generation();
+        List<ReplicaDirectory> directories = new ArrayList<>(isEarlierGeneration ? restore.directories() : List.of());
         for (BrokerRegistration broker : snapshot.brokers()) {
-            if (entry.getImage().getBroker(broker.brokerId()) == null) {
+            boolean isUnknown = entry.getImage().getBroker(broker.brokerId()) == null;
+            if (isUnknown) {
                 entry.addRecord(new MetadataRecord.BrokerChanged(Restoration.restoreBroker(broker)));
             }
+            if (isUnknown || !isEarlierGeneration) {
+                directories.add(new ReplicaDirectory(broker.brokerId(), broker.directoryId()));
+            }
         }
+        // A topic that a later generation has had and removed stays removed.
+        Set<UUID> removedTopicIds = new HashSet<>(isEarlierGeneration ? restore.topicIds() : List.of());
+        removedTopicIds.removeAll(entry.getImage().topics().keySet());
+        List<TopicAssignment> topics = snapshot.topics().stream()
+                .filter(topic -> !removedTopicIds.contains(topic.topicId()))
+                .toList();
+        int latestGeneration = Math.max(snapshot.generation(), restore.generation());
+        List<AssignmentOrigin> earlierOrigins = mergeOrigins(snapshot, topics).stream()
+                .filter(origin -> origin.generation() < latestGeneration)
+                .toList();
         Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
-        snapshot.topics().forEach(topic -> adoptTopic(topic, changedStates));
-        snapshot.topics().stream()
+        topics.forEach(topic -> adoptTopic(topic, changedStates));
+        topics.stream()
                 .filter(topic -> !TopicPolicy.selectPolicy(topic.name()).internal())
                 .forEach(this::adoptDeletions);
-        List<ReplicaDirectory> directories = RestoreState.listDirectories(snapshot.brokers());
         entry.addRecord(new MetadataRecord.AssignmentsAdopted(
                 snapshot.generation(),
                 snapshot.index(),
                 directories,
-                snapshot.topics().stream().map(TopicAssignment::topicId).toList()));
+                topics.stream().map(TopicAssignment::topicId).toList(),
+                earlierOrigins));
+        List<ReplicaDirectory> storedDirectories = RestoreState.listDirectories(snapshot.brokers());
         changedStates.forEach((partitionId, state) -> {
             PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
             change.replaceRestoredState(state);
             restore.firstStarts().stream()
-                    .filter(start -> start.damaged() && directories.contains(start.directory()))
+                    .filter(start -> start.damaged() && storedDirectories.contains(start.directory()))
                     .forEach(start -> change.removeEligibility(start.directory().brokerId()));
-            directories.stream()
+            storedDirectories.stream()
                     .filter(directory -> !entry.isRegisteredDirectory(directory))
                     .forEach(change::suspendEligibility);
             elections.completeChange(change);
         });
+    }
+
+    /** Returns the later origin of each unconfirmed partition, and fills {@link #laterPartitions}. */
+    private List<AssignmentOrigin> mergeOrigins(AssignmentSnapshot snapshot, List<TopicAssignment> topics) {
+        var origins = AssignmentOrigin.indexByPartition(AssignmentOrigin.listUnconfirmedOrigins(entry.getImage()));
+        var storedOrigins = AssignmentOrigin.indexByPartition(snapshot.unconfirmedOrigins());
+        origins.values().stream()
+                .filter(origin -> origin.generation() > snapshot.generation())
+                .forEach(origin -> laterPartitions.add(origin.partitionId()));
+        for (TopicAssignment topic : topics) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                PartitionId partitionId = new PartitionId(topic.topicId(), index);
+                AssignmentOrigin stored = storedOrigins.getOrDefault(
+                        partitionId, new AssignmentOrigin(partitionId, snapshot.generation(), snapshot.index()));
+                if (origins.getOrDefault(partitionId, stored).isLaterThan(stored)) {
+                    laterPartitions.add(partitionId);
+                } else {
+                    origins.put(partitionId, stored);
+                }
+            }
+        }
+        return List.copyOf(origins.values());
     }
 
     /** Creates what is missing of {@code assignment}, and adds the states that must be replaced to {@code changedStates}. */
@@ -72,7 +122,7 @@ final class AssignmentAdoption {
         UUID topicId = assignment.topicId();
         Topic topic = entry.getImage().getTopic(topicId);
         boolean isDeleted = DeletedTopicName.parseName(assignment.name()) != null;
-        if (topic == null || (topic.name().equals(UnknownPartitions.formatTopicName(topicId)) && isUnused(topic))) {
+        if (topic == null || (topic.name().equals(RestoredTopicName.formatName(topicId)) && isUnused(topic))) {
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, claimName(assignment), assignment.config()));
             if (isDeleted) {
                 new DeletionDecisions(entry).hideTopic(entry.requireTopic(topicId));
@@ -82,6 +132,7 @@ final class AssignmentAdoption {
             entry.addRecord(
                     new MetadataRecord.TopicVisibilityChanged(topicId, claimName(assignment), Topic.NOT_DELETED));
         }
+        adoptLongerRetention(entry.requireTopic(topicId), assignment.config());
         List<Partition> knownPartitions = entry.requireTopic(topicId).partitions();
         List<PartitionState> addedStates = new ArrayList<>();
         for (int index = 0; index < assignment.partitions().size(); index++) {
@@ -94,12 +145,22 @@ final class AssignmentAdoption {
                 addedStates.add(state);
             }
             if (index >= knownPartitions.size()
-                    || isOutdated(knownPartitions.get(index).state(), state)) {
+                    || (!laterPartitions.contains(new PartitionId(topicId, index))
+                            && isOutdated(knownPartitions.get(index).state(), state))) {
                 changedStates.put(new PartitionId(topicId, index), state);
             }
         }
         if (!addedStates.isEmpty()) {
             entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, addedStates));
+        }
+    }
+
+    /** The settings may have been in force, but not yet durable. Lower limits are not adopted, since that could not be undone. */
+    private void adoptLongerRetention(Topic topic, TopicConfig storedConfig) {
+        RetentionLimits knownLimits = RetentionLimits.fromConfig(topic.config());
+        RetentionLimits storedLimits = RetentionLimits.fromConfig(storedConfig);
+        if (knownLimits.isLowerThan(storedLimits) && !storedLimits.isLowerThan(knownLimits) && isUnused(topic)) {
+            entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), storedConfig));
         }
     }
 
@@ -110,8 +171,7 @@ final class AssignmentAdoption {
             Partition partition = entry.requirePartition(partitionId);
             RemoteLog log = partition.remoteLog();
             long offset = assignment.deletedEndOffsets().get(index);
-            if (partition.state().restoreReportCount() > 0
-                    && offset > Math.max(log.endOffset(), log.getObsoleteEndOffset())) {
+            if (isUnused(partitionId) && offset > Math.max(log.endOffset(), log.getObsoleteEndOffset())) {
                 entry.addRecord(new MetadataRecord.RecordsSuperseded(partitionId, offset));
             }
         }
@@ -139,11 +199,16 @@ final class AssignmentAdoption {
             new DeletionDecisions(entry).deleteTopic(holder);
             return name;
         }
-        return UnknownPartitions.formatTopicName(assignment.topicId());
+        return RestoredTopicName.formatName(assignment.topicId());
     }
 
-    private static boolean isUnused(Topic topic) {
-        return topic.partitions().stream()
-                .allMatch(partition -> partition.state().restoreReportCount() > 0);
+    private boolean isUnused(Topic topic) {
+        return IntStream.range(0, topic.partitions().size())
+                .allMatch(index -> isUnused(new PartitionId(topic.topicId(), index)));
+    }
+
+    private boolean isUnused(PartitionId partitionId) {
+        return entry.requirePartition(partitionId).state().restoreReportCount() > 0
+                && !laterPartitions.contains(partitionId);
     }
 }

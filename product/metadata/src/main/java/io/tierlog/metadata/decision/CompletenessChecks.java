@@ -46,22 +46,18 @@ final class CompletenessChecks {
 
     /**
      * Returns whether no later assignment of the previous generation can hold records that {@code reporterIds} lack. A
-     * leader stores an assignment before a new replica joins its ISR, and a replica before it acknowledges a record. So
-     * it suffices to have reports from all replicas, or from all but fewer than {@code minIsrSize} brokers of the cluster.
+     * leader stores an assignment before a new replica joins its ISR, and a replica before it acknowledges a record. Each
+     * replica must report, because any one may have formed an ISR with brokers that the snapshot lacks.
      */
     boolean excludesUnknownAssignment(PartitionState state, List<Integer> reporterIds) {
-        return state.restoreReportCount() == 0
-                || reporterIds.containsAll(state.replicas())
-                || listAwaitedBrokers(state).size() + countLostDirectories() < state.minIsrSize();
+        return state.restoreReportCount() == 0 || reporterIds.containsAll(state.replicas());
     }
 
     /** Returns whether the eligible replicas are too few for an election, even if every broker starts. */
     boolean hasTooFewCopies(PartitionState state) {
         List<Integer> eligibleReplicas = state.eligibleReplicas();
         return eligibleReplicas.size() < Math.max(1, state.restoreReportCount())
-                || (state.restoreReportCount() > 0
-                        && !eligibleReplicas.containsAll(state.replicas())
-                        && countLostDirectories() >= state.minIsrSize());
+                || !excludesUnknownAssignment(state, eligibleReplicas);
     }
 
     /** Returns the brokers that have not registered since the restore, if the partition has had no election since. */
@@ -78,16 +74,6 @@ final class CompletenessChecks {
                         .map(ReplicaDirectory::brokerId)
                         .filter(this::isAwaited)
                         .toList();
-    }
-
-    /** Counts the directories of the previous generation that are erased, replaced or damaged. */
-    private long countLostDirectories() {
-        RestoreState restore = entry.getImage().restoreState();
-        return restore == null
-                ? 0
-                : restore.listMissingDirectories().stream()
-                        .filter(directory -> !isAwaited(directory.brokerId()))
-                        .count();
     }
 
     private boolean isAwaited(int brokerId) {

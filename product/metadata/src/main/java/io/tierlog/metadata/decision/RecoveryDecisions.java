@@ -154,14 +154,7 @@ final class RecoveryDecisions {
     /** Refuses further partitions while a broker that has not registered since the restore may hold partitions with their ids. */
     void requireKnownPartitionCount(UUID topicId) {
         RestoreState restore = entry.getImage().restoreState();
-        if (restore == null
-                || !restore.mayLackPartition(
-                        topicId,
-                        entry.requireTopic(topicId)
-                                .partitions()
-                                .getFirst()
-                                .state()
-                                .minIsrSize())) {
+        if (restore == null || !restore.mayLackPartition(topicId)) {
             return;
         }
         List<Integer> awaitedBrokerIds = checks.listAwaitedBrokers();
@@ -181,7 +174,7 @@ final class RecoveryDecisions {
         RestoreState restore = entry.getImage().restoreState();
         List<Partition> partitions = entry.requireTopic(topicId).partitions();
         for (int index = firstIndex; restore != null && index < partitions.size(); index++) {
-            if (restore.mayLackPartition(topicId, partitions.get(index).state().minIsrSize())) {
+            if (restore.mayLackPartition(topicId)) {
                 recordGap(new PartitionId(topicId, index), PartitionState.OFFSET_CEILING_DISTANCE);
             }
         }

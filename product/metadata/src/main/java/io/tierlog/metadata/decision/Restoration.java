@@ -157,9 +157,13 @@ public final class Restoration {
      * {@code minIsrSize} replicas, but those that were erased or damaged before the snapshot may not have copied it again.
      */
     private static int countCompleteReplicas(PartitionState state) {
-        return state.restoreReportCount() == 0
-                ? state.isr().size() + state.eligibleReplicas().size()
-                : state.eligibleReplicas().size() - state.restoreReportCount() + 1;
+        if (state.restoreReportCount() == 0) {
+            return state.isr().size() + state.eligibleReplicas().size();
+        }
+        // A replica that was lost since the earlier restore may have moved the partition to other brokers.
+        return state.eligibleReplicas().containsAll(state.replicas())
+                ? state.eligibleReplicas().size() - state.restoreReportCount() + 1
+                : 0;
     }
 
     /** Only committed records are uploaded, so any copy of a segment is right. The latest is least likely to be aborted. */

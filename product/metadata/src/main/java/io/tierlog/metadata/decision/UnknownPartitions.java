@@ -6,6 +6,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RestoredTopicName;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import java.util.ArrayList;
@@ -23,11 +24,6 @@ final class UnknownPartitions {
 
     private UnknownPartitions() {}
 
-    /** Returns the name that a topic has until a broker supplies its real one. */
-    static String formatTopicName(UUID topicId) {
-        return "restored-" + topicId;
-    }
-
     /** Returns the records that add {@code partitionId}, and the partitions before it, to {@code image}. */
     static List<MetadataRecord> createRecords(MetadataImage image, PartitionId partitionId) {
         List<MetadataRecord> records = new ArrayList<>();
@@ -39,7 +35,7 @@ final class UnknownPartitions {
         // The topic's retention is unknown, so nothing expires.
         TopicConfig config = topic == null ? TopicConfig.parseSettings(Map.of("retention.ms", "-1")) : topic.config();
         if (topic == null) {
-            records.add(new MetadataRecord.TopicChanged(topicId, formatTopicName(topicId), config));
+            records.add(new MetadataRecord.TopicChanged(topicId, RestoredTopicName.formatName(topicId), config));
         }
         List<Integer> replicas = topic == null
                 ? chooseReplicas(image)

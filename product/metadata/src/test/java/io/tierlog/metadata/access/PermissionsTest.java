@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
@@ -28,6 +29,24 @@ class PermissionsTest {
             AclOperation.DESCRIBE_CONFIGS);
 
     private final Random random = new Random(1);
+
+    @Test
+    void allowsATopicOfUnknownNameOnlyThroughABindingForRestoredTopics() {
+        String name = "restored-" + new UUID(1, 2);
+
+        assertThat(allowsReading(name, PatternType.LITERAL, "*")).isFalse();
+        assertThat(allowsReading(name, PatternType.PREFIXED, "rest")).isFalse();
+        assertThat(allowsReading(name, PatternType.PREFIXED, "restored-")).isTrue();
+        assertThat(allowsReading(name, PatternType.LITERAL, name)).isTrue();
+        assertThat(allowsReading("restored-orders", PatternType.LITERAL, "*")).isTrue();
+    }
+
+    private static boolean allowsReading(String topicName, PatternType pattern, String resourceName) {
+        AclEntry acl = new AclEntry(
+                ResourceType.TOPIC, pattern, resourceName, PRINCIPAL, "*", AclOperation.READ, AclPermissionType.ALLOW);
+        return new Permissions(new TreeSet<>(Set.of(acl)), new WriterIndex(), PRINCIPAL, HOST, _ -> {})
+                .allowsTopic(topicName, AclOperation.READ);
+    }
 
     @Test
     void agreesWithAScanOfAllBindings() {

@@ -176,8 +176,9 @@ class RemoteChainTest {
         assertThat(cluster.getState(partition).fullyUploaded()).isFalse();
         assertThat(cluster.sendRequest(new AllocateProducerIds()).firstId()).isEqualTo(oldProducerId + (1L << 48));
 
-        cluster.restartBrokers(1, 2);
+        cluster.restartBrokers(1, 2, 3);
         cluster.reportLog(partition, 1, 0, 55);
+        cluster.reportLog(partition, 3, 0, 55);
         assertThat(cluster.getState(partition).hasWritableLeader()).isFalse();
         cluster.reportLog(partition, 2, 0, 60);
         assertThat(cluster.getState(partition).leaderId()).isEqualTo(2);

@@ -41,11 +41,18 @@ class RestorationTest {
         restoreCluster();
         cluster.eraseBrokers(2);
 
-        assertRestoreWaitsForBroker1();
+        restoreCluster();
+        restartWithEmptyLogs(2);
+        restartWithLog(3, 0, 40);
+        restartWithLog(1, 0, 60);
+
+        assertThat(getState().readOnly()).isTrue();
+        assertThat(cluster.sendRequest(new RecoverPartition(partition)).startOffset())
+                .isEqualTo(60);
     }
 
     @Test
-    void electsFromTwoReportsIfTheSnapshotHasNoTail() {
+    void electsAfterAllReportsIfTheSnapshotHasNoTail() {
         eraseAllBrokers();
         cluster.reportEmptyLogs(partition, 1, 2, 3);
         long gapEndOffset = cluster.sendRequest(new RecoverPartition(partition)).endOffset();
@@ -54,6 +61,8 @@ class RestorationTest {
         restoreCluster();
         restartWithLog(1, nextEpoch, gapEndOffset + 5);
         restartWithLog(2, nextEpoch, gapEndOffset + 10);
+        assertThat(getState().hasWritableLeader()).isFalse();
+        restartWithEmptyLogs(3);
 
         assertThat(getState().hasWritableLeader()).isTrue();
         assertThat(getState().leaderId()).isEqualTo(2);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +110,96 @@ class SurvivingCopiesTest {
     }
 
     @Test
+    void restoreWaitsForAReplicaThatFormedAnIsrWithAnUnknownBroker() {
+        MetadataImage snapshot = cluster.image;
+        startWithDirectory(7, cluster.createId());
+        AssignmentSnapshot stored = moveReplicas(1, 7);
+        restoreSnapshot(snapshot, Map.of());
+
+        cluster.restartBrokers(2, 3, 4, 5, 6);
+        IntStream.of(2, 3).forEach(brokerId -> cluster.reportLog(partition, brokerId, 0, 100));
+        assertThat(getState().hasWritableLeader()).isFalse();
+
+        cluster.runOperation(entry -> entry.adoptAssignments(stored));
+        cluster.restartBrokers(1, 7);
+        IntStream.of(1, 7).forEach(brokerId -> cluster.reportLog(partition, brokerId, 0, 200));
+        assertThat(getState().isr()).containsExactly(1);
+    }
+
+    @Test
+    void restoreNeedsARecoveryIfAnErasedReplicaMayHaveKnownAnotherBroker() {
+        restoreSnapshot(cluster.image, Map.of());
+
+        cluster.eraseBrokers(1);
+        cluster.restartBrokers(2, 3, 4, 5, 6);
+        IntStream.of(2, 3).forEach(brokerId -> cluster.reportLog(partition, brokerId, 0, 100));
+
+        assertThat(getState().readOnly()).isTrue();
+    }
+
+    @Test
+    void secondRestoreAdoptsTheAssignmentsOfTheFirstGeneration() {
+        MetadataImage snapshot = cluster.image;
+        UUID laterTopicId = cluster.createTopic("later", 1, 3).topicId();
+        AssignmentSnapshot stored = moveReplicas(4, 5, 6);
+        restoreSnapshot(snapshot, Map.of());
+        cluster.restartBrokers(3);
+        AssignmentSnapshot storedWithoutMove = AssignmentSnapshot.fromImage(cluster.image);
+        MetadataImage secondSnapshot = Restoration.createFirstImage(snapshot, 1, Map.of());
+
+        for (var order : List.of(List.of(stored, storedWithoutMove), List.of(storedWithoutMove, stored))) {
+            cluster.image = Restoration.createFirstImage(secondSnapshot, 2, Map.of());
+            order.forEach(assignments -> cluster.runOperation(entry -> entry.adoptAssignments(assignments)));
+
+            assertThat(getState().replicas()).containsExactly(4, 5, 6);
+            assertThat(cluster.image.topicIdsByName()).containsEntry("later", laterTopicId);
+            assertThat(order).noneMatch(assignments -> assignments.isMissingFrom(cluster.image));
+        }
+    }
+
+    @Test
+    void assignmentsOfTheFirstGenerationUndoNothingOfTheSecond() {
+        UUID purgedTopicId = cluster.createTopic("reused", 1, 3).topicId();
+        MetadataImage snapshot = cluster.image;
+        UUID laterTopicId = cluster.createTopic("later", 1, 3).topicId();
+        AssignmentSnapshot stored = AssignmentSnapshot.fromImage(cluster.image);
+        restoreSnapshot(snapshot, Map.of());
+        cluster.restartBrokers(1, 2, 3, 4, 5);
+        IntStream.of(1, 2, 3).forEach(brokerId -> cluster.reportLog(partition, brokerId, 0, 100));
+        moveReplicas(1, 4, 5);
+        cluster.sendRequest(new ControllerRequest.EnableDeletion());
+        cluster.sendRequest(new ControllerRequest.DeleteTopic(purgedTopicId));
+        cluster.sendRequest(new ControllerRequest.PurgeTopic(purgedTopicId));
+        UUID successorId = cluster.createTopic("later", 1, 3).topicId();
+
+        cluster.image = Restoration.createFirstImage(cluster.image, 2, Map.of());
+        cluster.runOperation(entry -> entry.adoptAssignments(stored));
+
+        assertThat(getState().replicas()).containsExactly(1, 4, 5);
+        assertThat(cluster.image.topicIdsByName())
+                .containsEntry("later", successorId)
+                .containsEntry("restored-" + laterTopicId, laterTopicId)
+                .doesNotContainKey("reused");
+    }
+
+    @Test
+    void restoreAdoptsALongerRetentionButNoShorterOne() {
+        cluster.changeSetting(partition, "retention.ms", "45000");
+        MetadataImage snapshot = cluster.image;
+        for (long retentionMs : List.of(1000L, 90_000L)) {
+            cluster.image = snapshot;
+            cluster.changeSetting(partition, "retention.ms", Long.toString(retentionMs));
+            AssignmentSnapshot stored = AssignmentSnapshot.fromImage(cluster.image);
+
+            restoreSnapshot(snapshot, Map.of());
+            cluster.runOperation(entry -> entry.adoptAssignments(stored));
+
+            assertThat(cluster.image.getTopic(partition.topicId()).config().retentionMs())
+                    .isEqualTo(Math.max(45_000, retentionMs));
+        }
+    }
+
+    @Test
     void restoreNeverElectsADeletedLog() {
         restoreSnapshot(cluster.image, Map.of());
         cluster.restartBrokers(1, 2, 3);
@@ -144,6 +235,7 @@ class SurvivingCopiesTest {
 
     @Test
     void addsPartitionsAboveAGapWhileARestoreMayHaveMissedThem() {
+        UUID firstDirectoryId = cluster.image.getBroker(1).directoryId();
         UUID directoryId = cluster.image.getBroker(2).directoryId();
         restoreSnapshot(cluster.image, Map.of());
         cluster.eraseBrokers(1, 2);
@@ -162,6 +254,11 @@ class SurvivingCopiesTest {
                 .isEmpty();
 
         startWithDirectory(2, directoryId);
+        assertThat(cluster.getRemoteLog(addPartition(partition.topicId())).gaps())
+                .as("broker 1 may have formed an ISR with a broker that the snapshot lacks")
+                .hasSize(1);
+
+        startWithDirectory(1, firstDirectoryId);
         cluster.eraseBrokers(3, 4);
         assertThat(cluster.getRemoteLog(addPartition(partition.topicId())).gaps())
                 .isEmpty();
@@ -171,6 +268,14 @@ class SurvivingCopiesTest {
         int index = cluster.image.getTopic(topicId).partitions().size();
         cluster.sendRequest(new ControllerRequest.CreatePartitions(topicId, index + 1, List.of(), false));
         return new PartitionId(topicId, index);
+    }
+
+    private AssignmentSnapshot moveReplicas(Integer... brokerIds) {
+        cluster.sendRequest(new ControllerRequest.ReassignPartition(partition, List.of(brokerIds)));
+        cluster.proposeIsr(
+                partition,
+                Stream.concat(Stream.of(1), Stream.of(brokerIds)).distinct().toArray(Integer[]::new));
+        return AssignmentSnapshot.fromImage(cluster.image);
     }
 
     private void loseAllDisks() {

@@ -7,6 +7,7 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.Duplicates;
+import io.tierlog.server.api.DurableChanges;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
@@ -161,8 +162,21 @@ public final class AlterConfigsHandler {
             }
         }
         return metadata.callController(new ControllerRequest.AlterTopicSettings(
-                        topic.topicId(), changedSettings, removedSettings, replaceAll, validateOnly)
-                .withRequester(permissions.getRequester()));
+                                topic.topicId(), changedSettings, removedSettings, replaceAll, validateOnly)
+                        .withRequester(permissions.getRequester()))
+                .thenCompose(done -> {
+                    Topic changedTopic = metadata.getImage().getTopic(topic.topicId());
+                    // A replacement of all settings also sets cleanup.policy.
+                    boolean protectsRecords = replaceAll
+                            || (changedTopic != null
+                                    && ProtectiveSettings.protectsRecords(
+                                            changes.stream().map(Change::name).collect(Collectors.toSet()),
+                                            topic.config(),
+                                            changedTopic.config()));
+                    return protectsRecords && !validateOnly
+                            ? DurableChanges.awaitSnapshot(metadata)
+                            : CompletableFuture.completedFuture(done);
+                });
     }
 
     /** Deletions are allowed, because Kafka's reassignment tool deletes the throttle settings of each moved topic. */

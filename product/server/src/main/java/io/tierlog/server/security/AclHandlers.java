@@ -7,6 +7,7 @@ import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.api.DurableChanges;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
@@ -69,8 +70,11 @@ public final class AclHandlers {
             response.results().add(result);
             collector.addOperation(
                     () -> metadata.callConfirmedController(
-                            new ControllerRequest.AlterAcls(List.of(convertToEntry(creation)), List.of())
-                                    .withRequester(context.getRequester())),
+                                    new ControllerRequest.AlterAcls(List.of(convertToEntry(creation)), List.of())
+                                            .withRequester(context.getRequester()))
+                            .thenCompose(done -> creation.permissionType() == AclPermissionType.DENY.code()
+                                    ? DurableChanges.awaitSnapshot(metadata)
+                                    : CompletableFuture.completedFuture(done)),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }
         return collector.completeWith(response);
@@ -116,7 +120,8 @@ public final class AclHandlers {
             removal = removal.thenCompose(_ -> metadata.callController(
                     new ControllerRequest.AlterAcls(List.of(), List.copyOf(part)).withRequester(requester)));
         }
-        return removal.thenApply(_ -> acls);
+        // A request without a match waits too, because it may repeat a removal that is not durable yet.
+        return removal.thenCompose(_ -> DurableChanges.awaitSnapshot(metadata)).thenApply(_ -> acls);
     }
 
     private static List<AclEntry> findBindings(MetadataImage image, AclBindingFilter filter) {

@@ -9,6 +9,7 @@ import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.api.DurableChanges;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
@@ -91,12 +92,16 @@ public final class CredentialHandlers {
                 < changes.size()) {
             throw new RequestException(Errors.DUPLICATE_RESOURCE, "The request changes a credential more than once");
         }
-        CompletableFuture<ControllerRequest.Done> result =
-                CompletableFuture.completedFuture(new ControllerRequest.Done());
-        for (var change : changes) {
-            result = result.thenCompose(_ -> metadata.callConfirmedController(change.withRequester(requester)));
-        }
-        return result;
+        return metadata.confirmImage().thenCompose(image -> {
+            CompletableFuture<ControllerRequest.Done> result =
+                    CompletableFuture.completedFuture(new ControllerRequest.Done());
+            for (var change : changes) {
+                result = result.thenCompose(_ -> metadata.callController(change.withRequester(requester)));
+            }
+            boolean revokesCredential = changes.stream()
+                    .anyMatch(change -> image.accessControl().credentials().containsKey(change.identity()));
+            return revokesCredential ? result.thenCompose(_ -> DurableChanges.awaitSnapshot(metadata)) : result;
+        });
     }
 
     private static ControllerRequest.AlterScramCredential convertUpsertion(

@@ -67,7 +67,10 @@ class RestoreAfterMoveTest extends DiskSwapFixture {
         eraseBrokers(1);
         cluster.startNodes();
 
-        verifyResumption();
+        // Broker 1 could have moved the partition again, to a broker that no surviving disk lists.
+        awaitReadOnlyElection();
+        assertThat(clients.describePartition(PARTITION).replicas()).containsExactlyInAnyOrder(1, 2, 4);
+        recoverAndVerify();
     }
 
     private void refuseSnapshots() throws IOException {
