@@ -55,6 +55,7 @@ public final class Broker {
     private final BrokerTiering tiering;
     private final BrokerHealth health;
     private final Worker diskReader;
+    private final Worker comparisonWorker;
     private final RetainedCopies retainedCopies;
     private final List<Shard> shards = new ArrayList<>();
     /** Those of the shards, followed by those of the connection loops. */
@@ -91,6 +92,7 @@ public final class Broker {
         this.bucket = new IdentifiedBucket(objectStore, environment.fatalErrorHandler());
         this.tiering =
                 new BrokerTiering(config.brokerId(), environment, config.tiering(), bucket, metadataClient, storage);
+        this.comparisonWorker = environment.threads().createWorker("retry-comparison", 1, Threads.Priority.BACKGROUND);
         this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
         this.retainedCopies = new RetainedCopies(
                 environment.disk(),
@@ -122,6 +124,7 @@ public final class Broker {
                     shardTiering,
                     replication,
                     fetchMemory,
+                    comparisonWorker,
                     new ShardTailAccess(loop, logStore, tiering)));
         }
         List<ValidationLane> validationLanes = ValidationLane.createLanes(environment.threads(), shards.size());

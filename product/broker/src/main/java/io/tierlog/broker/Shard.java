@@ -11,6 +11,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Slices;
+import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
@@ -76,6 +77,7 @@ final class Shard implements PartitionLookup {
             ShardTiering tiering,
             ShardReplication replication,
             FetchMemory fetchMemory,
+            Worker comparisonWorker,
             ShardTailAccess tail) {
         this.index = index;
         this.shardCount = config.shardCount();
@@ -95,6 +97,7 @@ final class Shard implements PartitionLookup {
                 replication.getDiskBudget(),
                 environment.metrics(),
                 replication::expediteCommit,
+                comparisonWorker,
                 (partitionId, leaderEpoch) -> getReplica(partitionId).requireWriter(leaderEpoch));
         this.reads = new ShardReads(this, loop, environment.allocator(), fetchMemory);
     }

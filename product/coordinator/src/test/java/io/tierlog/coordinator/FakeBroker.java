@@ -367,7 +367,8 @@ final class FakeBroker implements CoordinatorHost {
                 supersededOffset,
                 RemoteLog.NO_RESERVATION,
                 List.of(),
-                null);
+                null,
+                0);
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = new MetadataImage(
                 image.clusterId(),

@@ -127,6 +127,15 @@ class S3ObjectStoreFaultTest {
     }
 
     @Test
+    void reportsTheLostResponseOfAMultipartCreation() {
+        proxy.setRules(injectFault(Fault.LOSE_RESPONSE).withMethod("POST").withMaxCount(1));
+
+        assertThat(store.createMultipartUpload(KEY)).failsWithin(Duration.ofSeconds(30));
+
+        assertThat(store.listMultipartUploads(KEY).join()).hasSize(1);
+    }
+
+    @Test
     void deliversHeldPutAfterItsCallerTimedOut() throws Exception {
         FaultControl control = new FaultProxyClient(proxy.getEndpoint());
         control.setRules(injectFault(Fault.HOLD).withMethod("PUT"));

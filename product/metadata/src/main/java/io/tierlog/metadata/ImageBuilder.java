@@ -140,8 +140,8 @@ final class ImageBuilder {
                 changeRemoteLog(
                         advanced.partitionId(),
                         log -> log.advanceLogStart(advanced.logStartOffset(), advanced.expiredPageBytes()));
-            case MetadataRecord.GapRecorded(PartitionId partitionId, OffsetRange gap) -> {
-                changeRemoteLog(partitionId, log -> log.recordGap(gap));
+            case MetadataRecord.GapRecorded(PartitionId partitionId, OffsetRange gap, boolean isHole) -> {
+                changeRemoteLog(partitionId, log -> log.recordGap(gap, isHole));
                 unpublishedGaps = unpublishedGaps.plus(partitionId, new UnpublishedGap(gap, position.index()));
             }
             case MetadataRecord.UploadsSkipped skipped ->

@@ -95,7 +95,10 @@ public sealed interface MetadataRecord {
             implements MetadataRecord {}
 
     /** Moves the remote end offset to the end of {@code gap}, which is unpublished until {@link GapPublished}. */
-    record GapRecorded(PartitionId partitionId, OffsetRange gap) implements MetadataRecord {}
+    record GapRecorded(
+            PartitionId partitionId,
+            OffsetRange gap,
+            @AddedField boolean isHole) implements MetadataRecord {}
 
     /** Moves the remote end offset to {@code end} without objects, which leaves a gap above the log start offset. */
     record UploadsSkipped(PartitionId partitionId, LogPosition end) implements MetadataRecord {}

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     record, but the bucket keeps them until the checkpoint is uploaded. In another topic, the end of the records that
  *     were deleted after the snapshot that a restore used
  * @param reservedEndOffset the exclusive limit of the offsets that leaders may assign, or {@link #NO_RESERVATION}
+ * @param holeEndOffset the end of the last gap below a surviving segment, whose producer state lists the lost batches, or 0
  * @param compaction null until the first compaction
  * @param hiddenRanges the records directly below {@code logStartOffset} that an undelete can make visible, in offset order
  */
@@ -37,7 +38,8 @@ public record RemoteLog(
         @AddedField long supersededOffset,
         @AddedField long reservedEndOffset,
         @AddedField List<HiddenRange> hiddenRanges,
-        @AddedField @Nullable CompactionState compaction) {
+        @AddedField @Nullable CompactionState compaction,
+        @AddedField long holeEndOffset) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 
@@ -67,7 +69,8 @@ public record RemoteLog(
                 0,
                 NO_RESERVATION,
                 List.of(),
-                null);
+                null,
+                0);
     }
 
     /** Returns the chain of a new partition, whose leader may assign the offsets below {@code reservedEndOffset}. */
@@ -84,7 +87,8 @@ public record RemoteLog(
                 0,
                 reservedEndOffset,
                 List.of(),
-                null);
+                null,
+                0);
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */

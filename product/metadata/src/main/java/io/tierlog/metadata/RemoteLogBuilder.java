@@ -29,6 +29,7 @@ final class RemoteLogBuilder {
     private List<RemoteSegment> detachedSegments;
     private long supersededOffset;
     private long reservedEndOffset;
+    private long holeEndOffset;
     private List<HiddenRange> hiddenRanges;
     private long retainedStartOffset;
     private @Nullable CompactionState compaction;
@@ -48,6 +49,7 @@ final class RemoteLogBuilder {
         hiddenRanges = log.hiddenRanges();
         retainedStartOffset = log.getRetainedStartOffset();
         compaction = log.compaction();
+        holeEndOffset = log.holeEndOffset();
     }
 
     RemoteLog buildRemoteLog() {
@@ -63,7 +65,8 @@ final class RemoteLogBuilder {
                 supersededOffset,
                 reservedEndOffset,
                 hiddenRanges,
-                compaction);
+                compaction,
+                holeEndOffset);
     }
 
     void addDetachedSegments(List<RemoteSegment> addedSegments) {
@@ -188,8 +191,11 @@ final class RemoteLogBuilder {
                 Objects.requireNonNullElse(compaction, CompactionState.NONE).withCompletedPass(pass);
     }
 
-    void recordGap(OffsetRange gap) {
+    void recordGap(OffsetRange gap, boolean isHole) {
         requireChainEnd(gap.startOffset());
+        if (isHole) {
+            holeEndOffset = gap.endOffset();
+        }
         gaps = appendElement(gaps, gap);
         endOffset = gap.endOffset();
         // The checkpoint may be among the lost records.

@@ -35,6 +35,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     private long logStartOffset;
     private int throttleTimeMs;
     private int waitedTicks;
+    private long confirmedOriginalOffset = -1;
     private @Nullable RequestException failure;
 
     public AppendOperation(
@@ -120,6 +121,15 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
 
     int getTimeoutMs() {
         return timeoutMs;
+    }
+
+    /** Returns the offset of the batch in the log that is known to have the same records, or -1. */
+    long getConfirmedOriginalOffset() {
+        return confirmedOriginalOffset;
+    }
+
+    void setConfirmedOriginalOffset(long offset) {
+        confirmedOriginalOffset = offset;
     }
 
     long getEndOffset() {

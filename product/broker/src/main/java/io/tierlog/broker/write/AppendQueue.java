@@ -3,6 +3,7 @@ package io.tierlog.broker.write;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Worker;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LogStore;
@@ -29,6 +30,7 @@ public final class AppendQueue {
 
     private final WriterLookup writers;
     private final Runnable commitExpediter;
+    private final Worker comparisonWorker;
     private final LogStore logStore;
     private final DiskBudget diskBudget;
     private final ArrayDeque<AppendOperation> deferredOperations = new ArrayDeque<>();
@@ -46,7 +48,13 @@ public final class AppendQueue {
     private boolean waitingForSpace;
 
     public AppendQueue(
-            LogStore logStore, DiskBudget diskBudget, Metrics metrics, Runnable commitExpediter, WriterLookup writers) {
+            LogStore logStore,
+            DiskBudget diskBudget,
+            Metrics metrics,
+            Runnable commitExpediter,
+            Worker comparisonWorker,
+            WriterLookup writers) {
+        this.comparisonWorker = comparisonWorker;
         this.commitExpediter = commitExpediter;
         this.logStore = logStore;
         this.diskBudget = diskBudget;
@@ -80,6 +88,10 @@ public final class AppendQueue {
 
     private void exhaustAllowance(AppendOperation operation) {
         chargedBytes.put(operation.getPartitionId(), ALLOWANCE_BYTES + 1L);
+    }
+
+    Worker getComparisonWorker() {
+        return comparisonWorker;
     }
 
     DiskBudget getDiskBudget() {

@@ -37,6 +37,7 @@ public final class PartitionWriter {
     private final WriteAdmission admission;
     private final PartitionTransactions transactions;
     private final TailCursor tailCursor;
+    private final RetryCheck retryCheck;
     private final RemoteAcknowledgements remoteAcknowledgements;
 
     private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
@@ -77,6 +78,7 @@ public final class PartitionWriter {
                     awaitAcknowledgement(operation);
                 });
         this.tailCursor = tailCursor;
+        this.retryCheck = new RetryCheck(loop, partition, log, tiering, appendQueue);
         this.remoteAcknowledgements = new RemoteAcknowledgements(partition, log, tailCursor);
         tailCursor.updateMetadata(partition.getRemoteLog(), isRemoteAckEnabled());
     }
@@ -120,6 +122,9 @@ public final class PartitionWriter {
         }
         if (original != null) {
             requireSurvivingOriginal(original);
+            if (!retryCheck.confirmRetry(operation, original)) {
+                return;
+            }
             operation.setAppended(original.baseOffset(), original.endOffset(), original.maxTimestamp(), 0);
             return;
         }
@@ -142,7 +147,7 @@ public final class PartitionWriter {
     /** Completes an appended operation when its batch is committed or, without {@code acks=all}, synced here. */
     void awaitAcknowledgement(AppendOperation operation) {
         if (operation.getEndOffset() == 0) {
-            // It is not appended, because it awaits its transaction coordinator or the upload of its original.
+            // It is not appended, because it awaits its transaction coordinator or the read or upload of its original.
             return;
         }
         if (waitsForBucket(operation)) {
@@ -278,12 +283,9 @@ public final class PartitionWriter {
         }
     }
 
-    /**
-     * Like {@link #requireSurvivingOriginal}, for an original whose offset is unknown. A recovery that keeps a segment above a gap
-     * records another gap after that segment.
-     */
+    /** Like {@link #requireSurvivingOriginal}, for an original whose offset is unknown. */
     private void requireNoSegmentAboveGap() {
-        if (partition.getRemoteLog().listLostRanges().size() > 1) {
+        if (partition.getRemoteLog().holeEndOffset() > partition.getRemoteLog().logStartOffset()) {
             throw new RequestException(
                     Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
                     "The original of the retried batch may be lost in a gap of %s".formatted(partition));

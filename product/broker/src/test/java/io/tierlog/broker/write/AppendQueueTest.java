@@ -8,6 +8,7 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Worker;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LogStore;
@@ -35,7 +36,7 @@ class AppendQueueTest {
 
     private final Object storage = Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {LogStore.class, DiskBudget.class},
+            new Class<?>[] {LogStore.class, DiskBudget.class, Worker.class},
             (_, method, arguments) -> switch (method.getName()) {
                 case "hasAppendCapacity" -> (int) arguments[0] <= freeBytes;
                 case "getAppendLimitBytes" -> 4 * RESERVE_BYTES;
@@ -43,8 +44,8 @@ class AppendQueueTest {
                 default -> throw new UnsupportedOperationException(method.getName());
             });
 
-    private final AppendQueue queue =
-            new AppendQueue((LogStore) storage, (DiskBudget) storage, new Metrics(), () -> {}, (_, leaderEpoch) -> {
+    private final AppendQueue queue = new AppendQueue(
+            (LogStore) storage, (DiskBudget) storage, new Metrics(), () -> {}, (Worker) storage, (_, leaderEpoch) -> {
                 executedEpochs.add(leaderEpoch);
                 throw new RequestException(Errors.NOT_LEADER_OR_FOLLOWER, "The test has no writer");
             });

@@ -1,6 +1,5 @@
 package io.tierlog.metadata.decision;
 
-import io.tierlog.metadata.TopicConfig;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.AssignmentOrigin;
 import io.tierlog.metadata.AssignmentSnapshot;
@@ -16,6 +15,7 @@ import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.RestoredTopicName;
 import io.tierlog.metadata.RetentionLimits;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.TopicPolicy;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -85,8 +85,8 @@ final class DetachedSegments {
         while ((next = findNextSegment(getRemoteLog(partitionId))) != null) {
             long endOffset = getRemoteLog(partitionId).endOffset();
             if (endOffset < next.startOffset()) {
-                entry.addRecord(
-                        new MetadataRecord.GapRecorded(partitionId, new OffsetRange(endOffset, next.startOffset())));
+                entry.addRecord(new MetadataRecord.GapRecorded(
+                        partitionId, new OffsetRange(endOffset, next.startOffset()), true));
             }
             commitSegment(partitionId, next);
         }

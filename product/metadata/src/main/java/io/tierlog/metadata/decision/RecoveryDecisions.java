@@ -192,7 +192,7 @@ final class RecoveryDecisions {
     private void recordGap(PartitionId partitionId, long endOffset) {
         detachedSegments.attachAllSegments(partitionId);
         long startOffset = entry.requirePartition(partitionId).remoteLog().endOffset();
-        entry.addRecord(new MetadataRecord.GapRecorded(partitionId, new OffsetRange(startOffset, endOffset)));
+        entry.addRecord(new MetadataRecord.GapRecorded(partitionId, new OffsetRange(startOffset, endOffset), false));
         entry.addRecord(
                 new MetadataRecord.OffsetsReserved(partitionId, endOffset + RemoteLog.MIN_RESERVED_OFFSET_COUNT));
         PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));

@@ -114,7 +114,8 @@ public final class Restoration {
                         0,
                         RemoteLog.NO_RESERVATION,
                         log.hiddenRanges(),
-                        log.compaction()));
+                        log.compaction(),
+                        log.holeEndOffset()));
     }
 
     /**

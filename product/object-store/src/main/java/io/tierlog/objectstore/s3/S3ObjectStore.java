@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -31,6 +33,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** An {@link ObjectStore} on Amazon S3 or a compatible service. Creating one sends no request. */
 public final class S3ObjectStore implements ObjectStore {
+    private static final SdkPlugin NO_RETRIES =
+            client -> client.overrideConfiguration(override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()));
     private static final int COPY_BUFFER_BYTES = 128 << 10;
 
     /** Some services copy the whole object while they complete a multipart upload. */
@@ -82,7 +86,9 @@ public final class S3ObjectStore implements ObjectStore {
                             .key(key)
                             .checksumAlgorithm(ChecksumAlgorithm.CRC32_C)
                             .serverSideEncryption(config.store().encryption())
-                            .overrideConfiguration(timeout))
+                            // A repeated call would create a second upload, unknown to the caller.
+                            .overrideConfiguration(
+                                    timeout.toBuilder().addPlugin(NO_RETRIES).build()))
                     .uploadId();
             return new MultipartUpload(key, requireField(uploadId, "UploadId"));
         });

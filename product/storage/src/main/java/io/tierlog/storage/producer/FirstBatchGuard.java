@@ -8,7 +8,8 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * Decides which batch is the first of a producer whose state a partition may have lost. Such a batch can have any sequence,
  * but it may have overtaken an earlier one that was refused, or that went to another broker. Clients retry their batches in
- * sequence order, so the lowest sequence seen is accepted when it arrives for the second time. Owned by the shard's event loop.
+ * sequence order, so the lowest sequence seen is accepted when it arrives for the second time. A sequence gap is confirmed
+ * in the same way. Owned by the shard's event loop.
  */
 final class FirstBatchGuard {
     static final int ENTRY_BYTES = 96;
@@ -24,8 +25,8 @@ final class FirstBatchGuard {
         this.maxCount = maxCount;
     }
 
-    /** Throws a retriable error unless the batch may be appended. */
-    void checkFirstBatch(PartitionId partitionId, long producerId, int epoch, int sequence) {
+    /** Throws a retriable error with {@code cause}, unless the batch is the producer's oldest. */
+    void checkFirstBatch(PartitionId partitionId, long producerId, int epoch, int sequence, String cause) {
         Key key = new Key(partitionId, producerId);
         Candidate received = new Candidate(epoch, sequence);
         Candidate lowest = candidates.get(key);
@@ -43,8 +44,8 @@ final class FirstBatchGuard {
         // Every client retries this error. OUT_OF_ORDER_SEQUENCE_NUMBER and UNKNOWN_PRODUCER_ID are fatal for some.
         throw new RequestException(
                 Errors.LEADER_NOT_AVAILABLE,
-                "producerId=%d sent sequence=%d, but its state has expired or its topic was created again; the retry of its oldest batch is accepted"
-                        .formatted(producerId, sequence));
+                "producerId=%d sent sequence=%d, but %s; retry from the oldest batch"
+                        .formatted(producerId, sequence, cause));
     }
 
     /** Called when the partition has received the producer's first batch. */

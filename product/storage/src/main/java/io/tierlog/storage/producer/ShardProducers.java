@@ -3,6 +3,7 @@ package io.tierlog.storage.producer;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.storage.AppendedBatch;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,12 +108,16 @@ public final class ShardProducers {
         DroppedBatches dropped = table.getDroppedBatches();
         boolean mayHaveLostState = producerId < firstTrackedId || producerId <= dropped.highestProducerId();
         if (!mayHaveLostState || table.containsProducer(producerId)) {
-            return table.checkSequence(batch, index, owner.getHighWatermark());
+            return checkKnownSequence(owner, batch, index);
         }
         int sequence = RecordBatches.getBaseSequence(batch, index);
         if (sequence != 0) {
             firstBatches.checkFirstBatch(
-                    owner.getPartitionId(), producerId, RecordBatches.getProducerEpoch(batch, index), sequence);
+                    owner.getPartitionId(),
+                    producerId,
+                    RecordBatches.getProducerEpoch(batch, index),
+                    sequence,
+                    "its state has expired or its topic was created again");
         }
         if (dropped.mayContainBatch(batch, index)) {
             reportPossibleDuplicate(owner.getPartitionId(), producerId, sequence);
@@ -151,6 +157,30 @@ public final class ShardProducers {
 
     long getTotalBytes() {
         return totalBytes;
+    }
+
+    /**
+     * A refused batch leaves a gap before its successors. On a sequence error librdkafka raises its epoch, and so stores its unacknowledged
+     * batches again. A gap is therefore reported only when the producer has repeated it without an earlier batch.
+     */
+    private @Nullable AppendedBatch checkKnownSequence(TableOwner owner, ByteBuf batch, int index) {
+        long producerId = RecordBatches.getProducerId(batch, index);
+        try {
+            AppendedBatch original = owner.getProducers().checkSequence(batch, index, owner.getHighWatermark());
+            firstBatches.removeProducer(owner.getPartitionId(), producerId);
+            return original;
+        } catch (RequestException refusal) {
+            if (refusal.getError() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
+                firstBatches.checkFirstBatch(
+                        owner.getPartitionId(),
+                        producerId,
+                        RecordBatches.getProducerEpoch(batch, index),
+                        RecordBatches.getBaseSequence(batch, index),
+                        "it does not follow its last batch");
+            }
+            firstBatches.removeProducer(owner.getPartitionId(), producerId);
+            throw refusal;
+        }
     }
 
     /** Drops the batches that are older than {@link #RETRY_PERIOD}, table by table, until the tables fit. */

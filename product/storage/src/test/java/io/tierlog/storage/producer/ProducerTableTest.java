@@ -103,6 +103,7 @@ class ProducerTableTest {
         assertRefused(7, 0, 0, Errors.DUPLICATE_SEQUENCE_NUMBER);
         assertRefused(7, 0, 14, Errors.DUPLICATE_SEQUENCE_NUMBER);
         assertThat(checkSequence(7, 0, 20, 1)).isEqualTo(new AppendedBatch(20, 21, 0));
+        assertThatThrownBy(() -> checkSequence(7, 0, 14, 30)).hasMessageContaining("retry from the oldest batch");
         assertThatThrownBy(() -> checkSequence(7, 0, 14, 30)).hasMessageContaining("expected 40");
         assertRefused(7, 0, Integer.MAX_VALUE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertRefused(7, 1, 14, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -406,6 +407,9 @@ class ProducerTableTest {
     }
 
     private void assertRefused(long producerId, int epoch, int sequence, Errors expectedError) {
+        if (expectedError == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
+            assertRefused(producerId, epoch, sequence, Errors.LEADER_NOT_AVAILABLE);
+        }
         assertThatExceptionOfType(RequestException.class)
                 .isThrownBy(() -> checkSequence(producerId, epoch, sequence, 1))
                 .extracting(RequestException::getError)

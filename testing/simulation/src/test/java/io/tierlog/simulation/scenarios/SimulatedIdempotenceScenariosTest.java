@@ -6,9 +6,38 @@ import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** A producer whose state expires on some replicas and not on others. */
+/** Retries, sequence gaps, and a producer whose state expires on some replicas and not on others. */
 class SimulatedIdempotenceScenariosTest extends SimulatedScenarioFixture {
     private static final Duration EXPIRATION = Duration.ofMinutes(2);
+
+    @RepeatedTest(2)
+    void acknowledgesNoOtherRecordsAsADuplicate() {
+        startCluster();
+        long producerId = history.allocateProducerId();
+        long recordId = history.allocateRecordIds(2);
+        assertThat(appendRecord(producerId, 0, recordId)).isEqualTo(Errors.NONE);
+        assertThat(appendRecord(producerId, 0, recordId + 1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(appendRecord(producerId, 0, recordId)).isEqualTo(Errors.NONE);
+
+        // This evicts the original.
+        verifyHistory();
+
+        assertThat(appendRecord(producerId, 0, recordId + 1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(appendRecord(producerId, 0, recordId)).isEqualTo(Errors.NONE);
+    }
+
+    @RepeatedTest(2)
+    void reportsASequenceGapOnlyWhenNoEarlierBatchIsRetried() {
+        startCluster();
+        long producerId = history.allocateProducerId();
+        long recordId = history.allocateRecordIds(3);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(appendRecord(producerId, 0, recordId)).isEqualTo(Errors.NONE);
+            assertThat(appendRecord(producerId, 2, recordId + 2)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+        }
+
+        assertThat(appendRecord(producerId, 2, recordId + 2)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
 
     @RepeatedTest(SEED_COUNT / 4)
     void handlesAnExpiredProducer() {

@@ -200,7 +200,30 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
 
         assertThat(Stream.generate(() -> appender.apply(40)).limit(2)).endsWith(Errors.NONE);
 
-        assertThat(appender.apply(1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(Stream.generate(() -> appender.apply(1)).limit(2))
+                .isSubsetOf(Errors.LEADER_NOT_AVAILABLE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER)
+                .endsWith(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @RepeatedTest(2)
+    void confirmsAnOvertakenRetryAfterTwoRecoveries() {
+        startWithRemoteAcknowledgements();
+        long producerId = history.allocateProducerId();
+        long firstRecordId = history.allocateRecordIds(20);
+        for (int sequence = 0; sequence < 20; sequence++) {
+            assertThat(appendRecord(producerId, sequence, firstRecordId + sequence))
+                    .isEqualTo(Errors.NONE);
+            if (sequence % 10 == 9) {
+                eraseBrokers(false);
+                recoverPartition();
+                cluster.waitUntilHealthy();
+                simulation.runFor(Duration.ofSeconds(5));
+            }
+        }
+        assertThat(getRemoteLog().gaps()).hasSize(2);
+
+        // The Java client repeats this batch without end after OUT_OF_ORDER_SEQUENCE_NUMBER.
+        assertThat(appendRecord(producerId, 10, firstRecordId + 10)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
     }
 
     @RepeatedTest(SEED_COUNT)

@@ -22,7 +22,6 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Tag;
@@ -112,12 +111,12 @@ class UnknownProducerTest {
                                 .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
                 ProduceResponseData response = connection.call(request, 9);
                 return response.responses()
-                                .iterator()
-                                .next()
-                                .partitionResponses()
-                                .getFirst()
-                                .errorCode()
-                        != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code();
+                        .iterator()
+                        .next()
+                        .partitionResponses()
+                        .getFirst()
+                        .errorMessage()
+                        .contains("its state has expired");
             });
         }
     }

@@ -283,6 +283,7 @@ class DataProtocolTest {
         long producerId = Collections.max(producerIds) + (1L << 32);
         IntFunction<MemoryRecords> batchFactory = sequence -> MemoryRecords.withIdempotentRecords(
                 Compression.NONE, producerId, (short) 0, sequence, createRecords("a"));
+        assertProduceError(topic.createProduce(0, batchFactory.apply(1)), 9, Errors.LEADER_NOT_AVAILABLE);
         PartitionProduceResponse withoutFirstBatch =
                 getResult(leader.call(topic.createProduce(0, batchFactory.apply(1)), 9));
         assertError(withoutFirstBatch.errorCode(), Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -291,6 +292,7 @@ class DataProtocolTest {
             assertThat(topic.produceBatch(leader, 0, batchFactory.apply(sequence)))
                     .isEqualTo(sequence);
         }
+        assertProduceError(topic.createProduce(0, batchFactory.apply(6)), 9, Errors.LEADER_NOT_AVAILABLE);
         assertProduceError(topic.createProduce(0, batchFactory.apply(6)), 9, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 

@@ -29,7 +29,7 @@ class ProtectiveChangeTest {
         SecuredCluster.start(cluster).createUser("former");
         cluster.addCommandOption("--node-config="
                 + cluster.getDirectory().getNode(NodeName.nameBroker(1)).getConfigFile());
-        runCommand("topic create --topic=scans --config=retention.ms=600000");
+        runCommand("topic create --replication-factor=1 --topic=scans --config=retention.ms=600000");
         runCommand("acl add --user=revoked --topic=scans --operation=read");
     }
 

@@ -1,0 +1,19 @@
+# Other records with a reused sequence were acknowledged and not stored
+
+**Found by** an independent tester (a model) of remote acknowledgement.
+
+**How it showed.** In a store outage of 18 s, a KafkaJS send failed after its batch was appended. The next send was acknowledged and never stored.
+
+**Cause.** KafkaJS gives the sequences of a failed send to the next one, and the leader identified a retry by its first sequence and record count.
+
+**Fix.** `RetryCheck` compares a supposed retry with the original in the log: by bytes in the tail cache, and otherwise by keys, values and headers after a read from the disk or the store. Other records get
+`OUT_OF_ORDER_SEQUENCE_NUMBER`, as another record count always did.
+
+Rejected: comparing the batch checksum or the stored timestamp, because KafkaJS sets new timestamps in each attempt; a stored hash of the records, because every replica would have to decompress every batch; and appending
+the other records, because a delayed copy of the first batch would then be stored twice.
+
+**Tests.** `SimulatedIdempotenceScenariosTest.acknowledgesNoOtherRecordsAsADuplicate` fails without the fix. `BatchComparisonTest` covers the codecs.
+
+**Cost.** None for a first attempt. A retry whose original is only in the store needs the store. A KafkaJS producer that has reused a sequence gets errors for that partition until it is replaced.
+
+**What remains.** If a deletion or a compaction has removed the original's records, only its highest timestamp is left to compare. Other records then still pass if they have the same one, or if the topic has `LogAppendTime`.
