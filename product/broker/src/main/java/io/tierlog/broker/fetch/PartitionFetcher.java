@@ -1,5 +1,6 @@
 package io.tierlog.broker.fetch;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.partition.ClientEpochs;
@@ -46,6 +47,9 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     /** Proves, once complete, that this leader was current after the consumer requested an offset above its log. */
     private @Nullable CompletableFuture<Void> confirmation;
 
+    /** The result of a cold read at the position, on the heap, if it reached the read limit without a record. */
+    private @Nullable ByteBuf emptyBatches;
+
     private int confirmedEpoch;
     private boolean queued;
     private boolean closed;
@@ -68,7 +72,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     }
 
     void setPosition(Position newPosition) {
-        position = newPosition;
+        position = newPosition; emptyBatches = null;
         cancelConfirmation();
         markChanged();
     }
@@ -185,11 +189,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         if (offset > position.fetchOffset()
                 && offset == limitOffset
                 && !partitions.getImage().unpublishedGaps().containsKey(partitionId)) {
-            addRecords(
-                    result,
-                    current,
-                    collectRecords(result, RecordBatches.HEADER_BYTES, () -> createGapEndBatch(offset)),
-                    List.of());
+            addEmptyBatches(result, current, createGapEndBatch(offset));
             return true;
         }
         if (offset >= limitOffset) {
@@ -220,6 +220,12 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 false,
                 false);
         return Unpooled.wrappedBuffer(batch.array());
+    }
+
+    /** The batches do not count as available bytes, because a client that cannot advance past them would never wait. */
+    private void addEmptyBatches(ShardFetchResult result, ServedPartition current, ByteBuf unpooledBatches) {
+        boolean isIncluded = result.takesRecords() && result.getOptions().allowEmptyBatches();
+        addRecords(result, current, isIncluded ? unpooledBatches.retainedDuplicate() : Unpooled.EMPTY_BUFFER, List.of());
     }
 
     private void readRecords(ServedPartition current, long offset, ShardFetchResult result) {
@@ -254,6 +260,12 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     }
 
     private void readColdRecords(ServedPartition current, long offset, int maxBytes, ShardFetchResult result) {
+        if (emptyBatches != null
+                && current.getRemoteLog().skipGaps(RecordBatches.findEndOffset(emptyBatches))
+                        >= current.getRecords().getReadLimitOffset(result.getOptions().readCommitted())) {
+            addEmptyBatches(result, current, emptyBatches);
+            return;
+        }
         // An equal share of the response lets every cold partition of a wide fetch advance.
         int shareBytes = Math.max(
                 result.getMaxBytes() / partitionSet.getRoundPartitionCount(),
@@ -266,8 +278,14 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 offset,
                 readBytes,
                 result.getOptions().readCommitted());
-        result.markBacklogged();
-        int sizeBytes = read.getSizeBytes(maxBytes);
+        if (read.hasOnlyEmptyBatches()) {
+            ByteBuf batches = read.takeBatches(read.getSizeBytes(Integer.MAX_VALUE), readBytes);
+            emptyBatches = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batches));
+            batches.release();
+            readColdRecords(current, offset, maxBytes, result);
+            return;
+        }
+        result.markBacklogged(); int sizeBytes = read.getSizeBytes(maxBytes);
         if (sizeBytes == 0) {
             read.addFetcher(this);
             result.markAwaitingRecords();

@@ -53,6 +53,7 @@ public interface ReadSession {
      * @param maxBytes exceeded only by the first batch of the response
      * @param allowFollower whether the client understands reads from a follower
      * @param clientRack empty if the client has none
+     * @param allowEmptyBatches whether the client understands a partition whose batches have no records
      */
     record FetchOptions(
             int minBytes,
@@ -60,10 +61,10 @@ public interface ReadSession {
             int maxWaitMs,
             boolean allowFollower,
             String clientRack,
-            boolean readCommitted) {
+            boolean readCommitted, boolean allowEmptyBatches) {
         /** Creates the options of a {@code read_uncommitted} fetch. */
         public FetchOptions(int minBytes, int maxBytes, int maxWaitMs, boolean allowFollower, String clientRack) {
-            this(minBytes, maxBytes, maxWaitMs, allowFollower, clientRack, false);
+            this(minBytes, maxBytes, maxWaitMs, allowFollower, clientRack, false, true);
         }
     }
 

@@ -1,5 +1,10 @@
 package io.tierlog.broker.fetch;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.format.RecordBatches;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.broker.partition.FakePartition;
@@ -48,7 +53,61 @@ class ReadSessionTest extends FetchFixture {
     }
 
     @Test
-    void omitsUnchangedPartitionsFromLaterResponses() {
+    void returnsAnEmptyLastBatchWithoutEndingTheWait() {
+        var response = startFetchOfEmptyLastBatch(new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, ""));
+        assertThat(response).isNotDone();
+        assertThat(listRecords(simulation.await(response))).containsExactly(createEmptyBatch());
+    }
+
+    @Test
+    void returnsAnEmptyLastBatchWithTheRecordsOfAnotherPartition() {
+        var response = startFetchOfEmptyLastBatch(new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, ""));
+        partitions.get(1).appendBatch(10);
+        partitions.get(1).commitBatches();
+        runShards();
+        assertThat(listRecords(response.resultNow()))
+                .containsExactlyInAnyOrder(createEmptyBatch(), partitions.get(1).copyBatches(0, 1));
+    }
+
+    @Test
+    void withholdsAnEmptyLastBatchFromAClientThatCannotDecodeIt() {
+        var response = startFetchOfEmptyLastBatch(new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, "", false, false));
+        assertThat(response).isNotDone();
+        assertThat(listRecords(simulation.await(response))).isEmpty();
+    }
+
+    @Test void continuesBehindAnEmptyBatchOnceARecordFollows() {
+        var response = startFetchOfEmptyLastBatch(new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, ""));
+        partition.appendBatch(10);
+        partition.commitBatches();
+        runShards();
+        partition.coldReads.getLast().complete(partition.copyBatches(1, 2));
+        runShards();
+        assertThat(listRecords(response.resultNow())).containsExactly(partition.copyBatches(1, 2));
+    }
+
+    /** Compaction has removed the only record of the first partition. */
+    private CompletableFuture<List<ReadSession.PartitionRead>> startFetchOfEmptyLastBatch(ReadSession.FetchOptions options) {
+        partition.appendBatch(10);
+        partition.commitBatches();
+        partition.tailStartOffset = 1;
+        var response = startFetch(openSession(0, partitions), options);
+        partition.coldReads.getLast().complete(createEmptyBatch());
+        runShards();
+        return response;
+    }
+
+    private static ByteBuf createEmptyBatch() {
+        ByteBuf batch = Unpooled.wrappedBuffer(new byte[RecordBatches.HEADER_BYTES]);
+        RecordBatches.updateLengthAndCrc(batch);
+        return batch;
+    }
+
+    private static List<ByteBuf> listRecords(List<ReadSession.PartitionRead> reads) {
+        return reads.stream().map(ReadSession.PartitionRead::records).filter(ByteBuf::isReadable).toList();
+    }
+
+    @Test void omitsUnchangedPartitionsFromLaterResponses() {
         ReadSession session = openSession(0, partitions);
         assertThat(simulation.await(startFetch(session))).hasSize(partitions.size());
 

@@ -171,6 +171,15 @@ public final class RecordBatches {
         return result;
     }
 
+    /** Returns the size of the leading readable batches that have no records. */
+    public static int findEmptyPrefixBytes(ByteBuf batches) {
+        int index = batches.readerIndex();
+        while (index < batches.writerIndex() && getRecordCount(batches, index) == 0) {
+            index += getSizeBytes(batches, index);
+        }
+        return index - batches.readerIndex();
+    }
+
     /** Returns the size of the first readable batch and of the following ones that fit into {@code limitBytes} with it. */
     public static int findPrefixBytes(ByteBuf batches, int limitBytes) {
         int sizeBytes = getSizeBytes(batches, batches.readerIndex());

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers Fetch. Every sender is treated as a consumer, since brokers replicate over their own protocol. */
 public final class FetchHandler implements ApiHandler<FetchRequest> {
+    /** kafka-python 2.0 uses version 4, and raises an exception if a partition's batches have no records. */
+    private static final short FIRST_EMPTY_BATCH_VERSION = 5;
+
     private static final short FIRST_FOLLOWER_READ_VERSION = 11;
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
@@ -261,7 +264,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 mayWait ? limitWaitMs(request.maxWaitMs()) : 0,
                 context.getVersion() >= FIRST_FOLLOWER_READ_VERSION,
                 request.rackId(),
-                request.isolationLevel() == IsolationLevel.READ_COMMITTED.id());
+                request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(), context.getVersion() >= FIRST_EMPTY_BATCH_VERSION);
     }
 
     static int limitWaitMs(int requestedWaitMs) {

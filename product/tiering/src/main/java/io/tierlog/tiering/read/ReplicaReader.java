@@ -67,7 +67,7 @@ public final class ReplicaReader {
         return result;
     }
 
-    /** Continues behind the empty batches at the end of a compacted object, because KafkaJS never advances past them. */
+    /** Skips empty batches unless they reach {@code limitOffset}, because KafkaJS never advances past a response without records. */
     private void readUntilRecords(
             long offset,
             long limitOffset,
@@ -81,7 +81,10 @@ public final class ReplicaReader {
                 result.completeExceptionally(error);
                 return;
             }
-            long nextOffset = hasRecords(batches.getBatches())
+            int emptyBytes = RecordBatches.findEmptyPrefixBytes(batches.getBatches());
+            boolean hasRecords = emptyBytes < batches.getBatches().readableBytes();
+            if (hasRecords) { batches.getBatches().skipBytes(emptyBytes); }
+            long nextOffset = hasRecords
                     ? limitOffset
                     : replica.getRemoteLog().skipGaps(RecordBatches.findEndOffset(batches.getBatches()));
             if (nextOffset < limitOffset) {
@@ -91,17 +94,6 @@ public final class ReplicaReader {
                 batches.discardBatches();
             }
         });
-    }
-
-    private static boolean hasRecords(ByteBuf batches) {
-        for (int index = batches.readerIndex();
-                index < batches.writerIndex();
-                index += RecordBatches.getSizeBytes(batches, index)) {
-            if (RecordBatches.getRecordCount(batches, index) > 0) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private CompletableFuture<ColdReadResult> readOneSegment(
