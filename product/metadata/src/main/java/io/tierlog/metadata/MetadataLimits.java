@@ -39,6 +39,11 @@ public final class MetadataLimits {
         return findSmallestHeapBytes(image) * 3 / 32;
     }
 
+    /** Returns the limit for the estimated heap of the topic settings, beyond the allowance of each topic. */
+    public static long computeMaxTopicSettingsBytes(MetadataImage image) {
+        return findSmallestHeapBytes(image) / 64;
+    }
+
     /** Returns the sentence of a refusal that names the heap, or an empty one if more memory would raise no limit. */
     public static String describeHeapLimit(MetadataImage image) {
         long heapBytes = findSmallestHeapBytes(image);

@@ -44,6 +44,11 @@ public record TopicConfig(
         return TopicSettings.parseSettings(settings);
     }
 
+    /** Returns a short value of the setting {@code name} that has the same effect as the valid {@code value}. */
+    public static String shortenValue(String name, String value) {
+        return TopicSettings.shortenValue(name, value);
+    }
+
     /** Returns every setting with its value, in the order of the names, for a topic with {@code replicationFactor}. */
     public List<SettingDescription> describeSettings(int replicationFactor) {
         return TopicSettings.describeSettings(this, replicationFactor);

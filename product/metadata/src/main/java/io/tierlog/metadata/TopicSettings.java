@@ -1,5 +1,6 @@
 package io.tierlog.metadata;
 
+import java.util.stream.Collectors;
 import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 import static org.apache.kafka.common.config.ConfigDef.Range.between;
 import static org.apache.kafka.common.config.ConfigDef.Type.BOOLEAN;
@@ -32,6 +33,8 @@ final class TopicSettings {
     private static final String LOG_APPEND_TIME = "LogAppendTime";
     private static final String UNLIMITED = Long.toString(Long.MAX_VALUE);
     private static final int MAX_VALUE_LENGTH = 32 << 10;
+    private static final int SHORT_VALUE_LENGTH = 32;
+    private static final int SHORT_REPLICA_LIST_LENGTH = 256;
     /** The value of a local retention limit that selects the total limit. */
     private static final long SAME_AS_TOTAL = -2;
 
@@ -116,6 +119,19 @@ final class TopicSettings {
 
     static TopicConfig parseSettings(Map<String, String> settings) {
         return new TopicSettings(settings).createConfig();
+    }
+
+    static String shortenValue(String name, String value) {
+        if (value.length() <= SHORT_VALUE_LENGTH) {
+            return value;
+        }
+        if (name.endsWith(".replication.throttled.replicas")) {
+            return value.length() <= SHORT_REPLICA_LIST_LENGTH ? value : "*";
+        }
+        Object parsed = ConfigDef.parseType(name, value, getDefinition(name).type());
+        return parsed instanceof List<?> elements
+                ? elements.stream().map(element -> element.toString().toLowerCase(Locale.ROOT)).distinct().collect(Collectors.joining(","))
+                : parsed.toString();
     }
 
     static List<SettingDescription> describeSettings(TopicConfig config, int replicationFactor) {

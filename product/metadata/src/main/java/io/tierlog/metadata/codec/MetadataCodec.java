@@ -1,5 +1,10 @@
 package io.tierlog.metadata.codec;
 
+import java.io.UncheckedIOException;
+import java.util.SortedMap;
+import io.tierlog.metadata.TopicConfig;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -32,6 +37,25 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataCodec {
     private static final BlobFormat FORMAT = new BlobFormat("Metadata", 0x544C4D44, 3);
     private static final ObjectMapper MAPPER = createMapper();
+
+    /** Before this version, the total size of the topic settings had no limit. */
+    private static final int FIRST_BOUNDED_SETTINGS_VERSION = 3;
+
+    private static final ObjectMapper UNBOUNDED_SETTINGS_MAPPER = createMapper().addMixIn(TopicConfig.class, UnboundedSettings.class);
+
+    private interface UnboundedSettings {
+        @JsonDeserialize(converter = SettingsConverter.class)
+        @SuppressWarnings("unused") // Jackson reads the annotation.
+        SortedMap<String, String> explicitSettings();
+    }
+
+    private static final class SettingsConverter extends StdConverter<SortedMap<String, String>, SortedMap<String, String>> {
+        @Override
+        public SortedMap<String, String> convert(SortedMap<String, String> settings) {
+            settings.replaceAll(TopicConfig::shortenValue);
+            return settings;
+        }
+    }
 
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
     private interface NamedSubtypes {}
@@ -107,23 +131,25 @@ public final class MetadataCodec {
                 .orElseGet(ControllerRequest.Done::new);
     }
 
-    /** Encodes a record, whose components may be metadata records and requests. */
+    /** Encodes a record, whose components may be metadata records and requests. Throws {@link UncheckedIOException} for an invalid string. */
     public static byte[] encodeValue(Object value) {
         try {
             return FORMAT.encode(MAPPER.writeValueAsBytes(value));
         } catch (IOException e) {
-            throw new IllegalStateException("Cannot encode " + value.getClass(), e);
+            throw new UncheckedIOException("Cannot encode " + value.getClass(), e);
         }
     }
 
     public static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        try (JsonParser parser = new CompleteValueParser(
-                MAPPER.createParser(FORMAT.decode(bytes, type.getSimpleName()).payload()))) {
-            T value = MAPPER.readValue(parser, type);
+        try {
+            BlobFormat.Blob blob = FORMAT.decode(bytes, type.getSimpleName());
+            ObjectMapper mapper = blob.version() < FIRST_BOUNDED_SETTINGS_VERSION ? UNBOUNDED_SETTINGS_MAPPER : MAPPER;
+            try (JsonParser parser = new CompleteValueParser(mapper.createParser(blob.payload()))) {
+            T value = mapper.readValue(parser, type);
             if (value == null) {
                 throw new IOException("the value is null");
             }
-            return value;
+            return value; }
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "Cannot decode %s: %s".formatted(type.getSimpleName(), e.getMessage()), e);

@@ -34,7 +34,7 @@ final class TopicDecisions {
     private static final int DEFAULT_REPLICATION_FACTOR = 3;
 
     private final PendingEntry entry;
-    private final DeletionDecisions deletions;
+    private final DeletionDecisions deletions; private final TopicSettingsBudget settingsBudget;
     private @Nullable ClusterLoad cachedLoad;
 
     /** The topics that {@link #cachedLoad} describes. */
@@ -42,7 +42,7 @@ final class TopicDecisions {
 
     TopicDecisions(PendingEntry entry, DeletionDecisions deletions) {
         this.deletions = deletions;
-        this.entry = entry;
+        this.entry = entry; this.settingsBudget = new TopicSettingsBudget(entry);
     }
 
     CreatedTopic createTopic(CreateTopic request) {
@@ -75,11 +75,11 @@ final class TopicDecisions {
                 replicationFactor,
                 assignments);
         UUID topicId = createTopicId();
-        if (!request.validateOnly()) {
+        settingsBudget.applyChange(null, config, request.validateOnly(), () -> {
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, request.name(), config));
             entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, states, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
             updateLoad(states);
-        }
+        });
         return new CreatedTopic(topicId, partitionCount, replicationFactor, config.explicitSettings());
     }
 
@@ -126,10 +126,9 @@ final class TopicDecisions {
                     Errors.INVALID_CONFIG,
                     "cleanup.policy=compact and compression.type do not apply to the internal topic " + topic.name());
         }
-        if (!request.validateOnly() && !config.equals(topic.config())) {
+        if (!config.equals(topic.config())) { settingsBudget.applyChange(topic.config(), config, request.validateOnly(), () -> {
             entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), config));
-            deletions.recordRetentionChange(topic, config);
-        }
+            deletions.recordRetentionChange(topic, config);});}
     }
 
     void deleteTopic(UUID topicId) {
