@@ -1,6 +1,5 @@
 package io.tierlog.metadata;
 
-import java.util.stream.Collectors;
 import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 import static org.apache.kafka.common.config.ConfigDef.Range.between;
 import static org.apache.kafka.common.config.ConfigDef.Type.BOOLEAN;
@@ -19,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.CaseInsensitiveValidString;
@@ -130,7 +130,10 @@ final class TopicSettings {
         }
         Object parsed = ConfigDef.parseType(name, value, getDefinition(name).type());
         return parsed instanceof List<?> elements
-                ? elements.stream().map(element -> element.toString().toLowerCase(Locale.ROOT)).distinct().collect(Collectors.joining(","))
+                ? elements.stream()
+                        .map(element -> element.toString().toLowerCase(Locale.ROOT))
+                        .distinct()
+                        .collect(Collectors.joining(","))
                 : parsed.toString();
     }
 

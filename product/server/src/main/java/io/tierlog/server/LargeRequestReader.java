@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.BoundField;
 import org.apache.kafka.common.protocol.types.CompactArrayOf;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.TaggedFields;
 import org.apache.kafka.common.protocol.types.Type;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,9 @@ final class LargeRequestReader {
         ApiMessage data = header.apiKey().messageType.newRequest();
         try {
             readFields(header.apiKey().messageType.requestSchemas()[header.apiVersion()], data);
+            if (data instanceof ListOffsetsRequestData listOffsets) {
+                return createListOffsetsRequest(listOffsets, header.apiVersion());
+            }
             String dataName = data.getClass().getSimpleName();
             // The class of this request type alone is not named after its data.
             String className =
@@ -54,6 +59,15 @@ final class LargeRequestReader {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("Cannot build a request of type " + header.apiKey().name, e);
         }
+    }
+
+    /** Hides the topics from the constructor, whose search for duplicates takes quadratic time for colliding names. */
+    private static AbstractRequest createListOffsetsRequest(ListOffsetsRequestData data, short version)
+            throws ReflectiveOperationException {
+        List<ListOffsetsRequestData.ListOffsetsTopic> topics = data.topics();
+        AbstractRequest request = createRequest(ListOffsetsRequest.class, data.setTopics(List.of()), version);
+        data.setTopics(topics);
+        return request;
     }
 
     /** The constructors are mostly private, and take their two parameters in either order. */

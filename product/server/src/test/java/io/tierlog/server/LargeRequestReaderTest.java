@@ -2,11 +2,14 @@ package io.tierlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.types.BoundField;
@@ -16,6 +19,7 @@ import org.apache.kafka.common.protocol.types.TaggedFields;
 import org.apache.kafka.common.protocol.types.Type;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -48,6 +52,33 @@ class LargeRequestReaderTest {
                         .isEqualTo(body);
             }
         }
+    }
+
+    /** "Aa" and "BB" have equal hash codes. The comparison is in CPU time, which the load of the machine changes little. */
+    @Test
+    void readsListOffsetsWithCollidingTopicNamesInLinearTime() {
+        long distinctNanos = measureListOffsetsNanos("Ab");
+        assertThat(measureListOffsetsNanos("Aa")).isLessThan(10 * distinctNanos);
+    }
+
+    private static long measureListOffsetsNanos(String zeroDigit) {
+        var request = new ListOffsetsRequestData();
+        for (int index = 0; index < 32_768; index++) {
+            request.topics()
+                    .add(new ListOffsetsRequestData.ListOffsetsTopic()
+                            .setName(Integer.toBinaryString(32_768 + index)
+                                    .replace("0", zeroDigit)
+                                    .replace("1", "BB"))
+                            .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition())));
+        }
+        RequestHeader header = new RequestHeader(ApiKeys.LIST_OFFSETS, (short) 5, "client", 1);
+        ByteBuffer body =
+                MessageUtil.toByteBufferAccessor(request, header.apiVersion()).buffer();
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        AbstractRequest actual = new LargeRequestReader(new RequestReader(body, 200_000)).readBody(header);
+        long elapsedNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+        assertThat(actual.data()).isEqualTo(request);
+        return elapsedNanos;
     }
 
     private Object createValue(Type type) {

@@ -1,9 +1,11 @@
 package io.tierlog.broker.control;
 
+import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.BrokerMessage;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that wait for a session or for their reply. Only a {@code ReadBarrier} is ever sent twice. Owned by the metadata client's loop. */
@@ -94,8 +97,17 @@ final class RequestTable {
         while (link != null && sentRequests.size() < MAX_SENT_REQUESTS && !waitingRequests.isEmpty()) {
             Map.Entry<Long, PendingRequest> next = waitingRequests.pollFirstEntry();
             sentRequests.put(next.getKey(), next.getValue());
-            link.sendMessage(
-                    new BrokerMessage.Request(next.getKey(), next.getValue().request()));
+            try {
+                link.sendMessage(
+                        new BrokerMessage.Request(next.getKey(), next.getValue().request()));
+            } catch (UncheckedIOException e) {
+                sentRequests.remove(next.getKey());
+                next.getValue().timer().cancel();
+                next.getValue()
+                        .result()
+                        .completeExceptionally(new RequestException(
+                                Errors.INVALID_REQUEST, "The request cannot be encoded: " + e.getCause()));
+            }
         }
     }
 }

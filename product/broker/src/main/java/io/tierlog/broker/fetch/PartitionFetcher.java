@@ -1,7 +1,7 @@
 package io.tierlog.broker.fetch;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.partition.ClientEpochs;
 import io.tierlog.broker.partition.PartitionLookup;
@@ -72,7 +72,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     }
 
     void setPosition(Position newPosition) {
-        position = newPosition; emptyBatches = null;
+        position = newPosition;
+        emptyBatches = null;
         cancelConfirmation();
         markChanged();
     }
@@ -225,7 +226,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     /** The batches do not count as available bytes, because a client that cannot advance past them would never wait. */
     private void addEmptyBatches(ShardFetchResult result, ServedPartition current, ByteBuf unpooledBatches) {
         boolean isIncluded = result.takesRecords() && result.getOptions().allowEmptyBatches();
-        addRecords(result, current, isIncluded ? unpooledBatches.retainedDuplicate() : Unpooled.EMPTY_BUFFER, List.of());
+        addRecords(
+                result, current, isIncluded ? unpooledBatches.retainedDuplicate() : Unpooled.EMPTY_BUFFER, List.of());
     }
 
     private void readRecords(ServedPartition current, long offset, ShardFetchResult result) {
@@ -262,7 +264,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     private void readColdRecords(ServedPartition current, long offset, int maxBytes, ShardFetchResult result) {
         if (emptyBatches != null
                 && current.getRemoteLog().skipGaps(RecordBatches.findEndOffset(emptyBatches))
-                        >= current.getRecords().getReadLimitOffset(result.getOptions().readCommitted())) {
+                        >= current.getRecords()
+                                .getReadLimitOffset(result.getOptions().readCommitted())) {
             addEmptyBatches(result, current, emptyBatches);
             return;
         }
@@ -285,7 +288,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             readColdRecords(current, offset, maxBytes, result);
             return;
         }
-        result.markBacklogged(); int sizeBytes = read.getSizeBytes(maxBytes);
+        result.markBacklogged();
+        int sizeBytes = read.getSizeBytes(maxBytes);
         if (sizeBytes == 0) {
             read.addFetcher(this);
             result.markAwaitingRecords();

@@ -103,10 +103,12 @@ final class PendingColdReads {
 
         /** Returns whether the read has completed with only batches that have no records. */
         boolean hasOnlyEmptyBatches() {
-            return result != null && RecordBatches.findEmptyPrefixBytes(result.getBatches()) == result.getBatches().readableBytes();
+            return result != null
+                    && RecordBatches.findEmptyPrefixBytes(result.getBatches())
+                            == result.getBatches().readableBytes();
         }
 
-    /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
+        /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
         int getSizeBytes(int limitBytes) {
             return result == null ? 0 : RecordBatches.findPrefixBytes(result.getBatches(), limitBytes);
         }

@@ -61,7 +61,8 @@ public interface ReadSession {
             int maxWaitMs,
             boolean allowFollower,
             String clientRack,
-            boolean readCommitted, boolean allowEmptyBatches) {
+            boolean readCommitted,
+            boolean allowEmptyBatches) {
         /** Creates the options of a {@code read_uncommitted} fetch. */
         public FetchOptions(int minBytes, int maxBytes, int maxWaitMs, boolean allowFollower, String clientRack) {
             this(minBytes, maxBytes, maxWaitMs, allowFollower, clientRack, false, true);

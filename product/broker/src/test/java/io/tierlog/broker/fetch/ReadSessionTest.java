@@ -1,18 +1,18 @@
 package io.tierlog.broker.fetch;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.tierlog.common.format.RecordBatches;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierlog.broker.partition.FakePartition;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.RecordBatches;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,12 +71,14 @@ class ReadSessionTest extends FetchFixture {
 
     @Test
     void withholdsAnEmptyLastBatchFromAClientThatCannotDecodeIt() {
-        var response = startFetchOfEmptyLastBatch(new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, "", false, false));
+        var response = startFetchOfEmptyLastBatch(
+                new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, "", false, false));
         assertThat(response).isNotDone();
         assertThat(listRecords(simulation.await(response))).isEmpty();
     }
 
-    @Test void continuesBehindAnEmptyBatchOnceARecordFollows() {
+    @Test
+    void continuesBehindAnEmptyBatchOnceARecordFollows() {
         var response = startFetchOfEmptyLastBatch(new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, ""));
         partition.appendBatch(10);
         partition.commitBatches();
@@ -87,7 +89,8 @@ class ReadSessionTest extends FetchFixture {
     }
 
     /** Compaction has removed the only record of the first partition. */
-    private CompletableFuture<List<ReadSession.PartitionRead>> startFetchOfEmptyLastBatch(ReadSession.FetchOptions options) {
+    private CompletableFuture<List<ReadSession.PartitionRead>> startFetchOfEmptyLastBatch(
+            ReadSession.FetchOptions options) {
         partition.appendBatch(10);
         partition.commitBatches();
         partition.tailStartOffset = 1;
@@ -104,10 +107,14 @@ class ReadSessionTest extends FetchFixture {
     }
 
     private static List<ByteBuf> listRecords(List<ReadSession.PartitionRead> reads) {
-        return reads.stream().map(ReadSession.PartitionRead::records).filter(ByteBuf::isReadable).toList();
+        return reads.stream()
+                .map(ReadSession.PartitionRead::records)
+                .filter(ByteBuf::isReadable)
+                .toList();
     }
 
-    @Test void omitsUnchangedPartitionsFromLaterResponses() {
+    @Test
+    void omitsUnchangedPartitionsFromLaterResponses() {
         ReadSession session = openSession(0, partitions);
         assertThat(simulation.await(startFetch(session))).hasSize(partitions.size());
 

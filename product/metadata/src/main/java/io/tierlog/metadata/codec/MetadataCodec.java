@@ -1,10 +1,5 @@
 package io.tierlog.metadata.codec;
 
-import java.io.UncheckedIOException;
-import java.util.SortedMap;
-import io.tierlog.metadata.TopicConfig;
-import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -12,7 +7,9 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tierlog.common.OffsetRange;
@@ -21,11 +18,14 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.TailStream;
+import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ public final class MetadataCodec {
     /** Before this version, the total size of the topic settings had no limit. */
     private static final int FIRST_BOUNDED_SETTINGS_VERSION = 3;
 
-    private static final ObjectMapper UNBOUNDED_SETTINGS_MAPPER = createMapper().addMixIn(TopicConfig.class, UnboundedSettings.class);
+    private static final ObjectMapper UNBOUNDED_SETTINGS_MAPPER =
+            createMapper().addMixIn(TopicConfig.class, UnboundedSettings.class);
 
     private interface UnboundedSettings {
         @JsonDeserialize(converter = SettingsConverter.class)
@@ -49,7 +50,8 @@ public final class MetadataCodec {
         SortedMap<String, String> explicitSettings();
     }
 
-    private static final class SettingsConverter extends StdConverter<SortedMap<String, String>, SortedMap<String, String>> {
+    private static final class SettingsConverter
+            extends StdConverter<SortedMap<String, String>, SortedMap<String, String>> {
         @Override
         public SortedMap<String, String> convert(SortedMap<String, String> settings) {
             settings.replaceAll(TopicConfig::shortenValue);
@@ -145,11 +147,12 @@ public final class MetadataCodec {
             BlobFormat.Blob blob = FORMAT.decode(bytes, type.getSimpleName());
             ObjectMapper mapper = blob.version() < FIRST_BOUNDED_SETTINGS_VERSION ? UNBOUNDED_SETTINGS_MAPPER : MAPPER;
             try (JsonParser parser = new CompleteValueParser(mapper.createParser(blob.payload()))) {
-            T value = mapper.readValue(parser, type);
-            if (value == null) {
-                throw new IOException("the value is null");
+                T value = mapper.readValue(parser, type);
+                if (value == null) {
+                    throw new IOException("the value is null");
+                }
+                return value;
             }
-            return value; }
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "Cannot decode %s: %s".formatted(type.getSimpleName(), e.getMessage()), e);

@@ -34,7 +34,8 @@ final class TopicDecisions {
     private static final int DEFAULT_REPLICATION_FACTOR = 3;
 
     private final PendingEntry entry;
-    private final DeletionDecisions deletions; private final TopicSettingsBudget settingsBudget;
+    private final DeletionDecisions deletions;
+    private final TopicSettingsBudget settingsBudget;
     private @Nullable ClusterLoad cachedLoad;
 
     /** The topics that {@link #cachedLoad} describes. */
@@ -42,7 +43,8 @@ final class TopicDecisions {
 
     TopicDecisions(PendingEntry entry, DeletionDecisions deletions) {
         this.deletions = deletions;
-        this.entry = entry; this.settingsBudget = new TopicSettingsBudget(entry);
+        this.entry = entry;
+        this.settingsBudget = new TopicSettingsBudget(entry);
     }
 
     CreatedTopic createTopic(CreateTopic request) {
@@ -126,9 +128,12 @@ final class TopicDecisions {
                     Errors.INVALID_CONFIG,
                     "cleanup.policy=compact and compression.type do not apply to the internal topic " + topic.name());
         }
-        if (!config.equals(topic.config())) { settingsBudget.applyChange(topic.config(), config, request.validateOnly(), () -> {
-            entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), config));
-            deletions.recordRetentionChange(topic, config);});}
+        if (!config.equals(topic.config())) {
+            settingsBudget.applyChange(topic.config(), config, request.validateOnly(), () -> {
+                entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), config));
+                deletions.recordRetentionChange(topic, config);
+            });
+        }
     }
 
     void deleteTopic(UUID topicId) {

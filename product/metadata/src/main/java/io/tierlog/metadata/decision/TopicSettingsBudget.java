@@ -36,14 +36,17 @@ final class TopicSettingsBudget {
         if (addedBytes > 0) {
             if (chargedTopics != image.topics()) {
                 chargedTopics = image.topics();
-                chargedBytes = image.topics().values().stream().mapToLong(topic -> computeChargedBytes(topic.config())).sum();
+                chargedBytes = image.topics().values().stream()
+                        .mapToLong(topic -> computeChargedBytes(topic.config()))
+                        .sum();
             }
             long maxBytes = MetadataLimits.computeMaxTopicSettingsBytes(image);
             if (chargedBytes + addedBytes > maxBytes) {
                 throw new RequestException(
                         Errors.POLICY_VIOLATION,
                         "The settings of all topics would take sizeBytes=%d; the limit is %d. Deleted topics count until they are purged%s"
-                                .formatted(chargedBytes + addedBytes, maxBytes, MetadataLimits.describeHeapLimit(image)));
+                                .formatted(
+                                        chargedBytes + addedBytes, maxBytes, MetadataLimits.describeHeapLimit(image)));
             }
         }
         if (!validateOnly) {
@@ -54,7 +57,9 @@ final class TopicSettingsBudget {
     }
 
     private static long computeChargedBytes(TopicConfig config) {
-        long sizeBytes = config.explicitSettings().values().stream().mapToLong(value -> ENTRY_BYTES + 2L * value.length()).sum();
+        long sizeBytes = config.explicitSettings().values().stream()
+                .mapToLong(value -> ENTRY_BYTES + 2L * value.length())
+                .sum();
         return Math.max(0, sizeBytes - ALLOWANCE_BYTES);
     }
 }

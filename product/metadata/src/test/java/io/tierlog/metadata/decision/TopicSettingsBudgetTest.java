@@ -1,7 +1,7 @@
 package io.tierlog.metadata.decision;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.tierlog.metadata.decision.TestCluster.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.metadata.MetadataImage;
@@ -33,30 +33,45 @@ class TopicSettingsBudgetTest {
         assertRefused(Errors.POLICY_VIOLATION, () -> replaceSettings("small", LARGE_SETTINGS));
         replaceSettings("large-0", Map.of());
         replaceSettings("small", LARGE_SETTINGS);
-        assertThat(cluster.image.getTopic("large-1").config().explicitSettings()).isEqualTo(LARGE_SETTINGS);
+        assertThat(cluster.image.getTopic("large-1").config().explicitSettings())
+                .isEqualTo(LARGE_SETTINGS);
     }
 
     @Test
     void shortensTheLongValuesOfMetadataVersion2() throws IOException {
-        createTopic("old", Map.of(
-                THROTTLED_REPLICAS, LARGE_SETTINGS.get(THROTTLED_REPLICAS),
-                "follower.replication.throttled.replicas", "0:1,1:2",
-                "retention.ms", "0".repeat(32_000) + "86400000",
-                "min.cleanable.dirty.ratio", "0.25" + "0".repeat(32_000),
-                "cleanup.policy", "compact,".repeat(4000) + "delete"));
+        createTopic(
+                "old",
+                Map.of(
+                        THROTTLED_REPLICAS,
+                        LARGE_SETTINGS.get(THROTTLED_REPLICAS),
+                        "follower.replication.throttled.replicas",
+                        "0:1,1:2",
+                        "retention.ms",
+                        "0".repeat(32_000) + "86400000",
+                        "min.cleanable.dirty.ratio",
+                        "0.25" + "0".repeat(32_000),
+                        "cleanup.policy",
+                        "compact,".repeat(4000) + "delete"));
         byte[] snapshot = MetadataCodec.encodeSnapshot(cluster.image);
         BlobFormat format = new BlobFormat("Metadata", ByteBuffer.wrap(snapshot).getInt(), 3);
-        byte[] oldSnapshot = format.withVersion(2).encode(format.decode(snapshot, "snapshot").payload());
+        byte[] oldSnapshot =
+                format.withVersion(2).encode(format.decode(snapshot, "snapshot").payload());
 
         MetadataImage image = MetadataCodec.decodeSnapshot(oldSnapshot);
 
         assertThat(MetadataCodec.encodeSnapshot(image).length).isLessThan(16 << 10);
-        assertThat(image.getTopic("old").config().explicitSettings()).isEqualTo(Map.of(
-                THROTTLED_REPLICAS, "*",
-                "follower.replication.throttled.replicas", "0:1,1:2",
-                "retention.ms", "86400000",
-                "min.cleanable.dirty.ratio", "0.25",
-                "cleanup.policy", "compact,delete"));
+        assertThat(image.getTopic("old").config().explicitSettings())
+                .isEqualTo(Map.of(
+                        THROTTLED_REPLICAS,
+                        "*",
+                        "follower.replication.throttled.replicas",
+                        "0:1,1:2",
+                        "retention.ms",
+                        "86400000",
+                        "min.cleanable.dirty.ratio",
+                        "0.25",
+                        "cleanup.policy",
+                        "compact,delete"));
         assertThat(image.getTopic("old").config())
                 .usingRecursiveComparison()
                 .ignoringFields("explicitSettings")

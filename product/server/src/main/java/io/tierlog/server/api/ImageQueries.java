@@ -3,6 +3,7 @@ package io.tierlog.server.api;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
+import io.tierlog.common.TopicNames;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
@@ -39,7 +40,9 @@ public final class ImageQueries {
     public static Topic requireTopic(MetadataImage image, String name) {
         Topic topic = image.getTopic(name);
         if (topic == null) {
-            throw new RequestException(Errors.UNKNOWN_TOPIC_OR_PARTITION, "Topic %s does not exist".formatted(name));
+            throw new RequestException(
+                    Errors.UNKNOWN_TOPIC_OR_PARTITION,
+                    "Topic %s does not exist".formatted(TopicNames.abbreviateName(name)));
         }
         return topic;
     }

@@ -264,7 +264,8 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 mayWait ? limitWaitMs(request.maxWaitMs()) : 0,
                 context.getVersion() >= FIRST_FOLLOWER_READ_VERSION,
                 request.rackId(),
-                request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(), context.getVersion() >= FIRST_EMPTY_BATCH_VERSION);
+                request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
+                context.getVersion() >= FIRST_EMPTY_BATCH_VERSION);
     }
 
     static int limitWaitMs(int requestedWaitMs) {

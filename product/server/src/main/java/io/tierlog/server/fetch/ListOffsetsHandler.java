@@ -7,14 +7,17 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.Duplicates;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -56,7 +59,12 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
         short version = request.version();
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
+        Map<String, Duplicates<Integer>> duplicatesByTopic = request.topics().stream()
+                .collect(Collectors.groupingBy(
+                        ListOffsetsTopic::name,
+                        Collectors.collectingAndThen(Collectors.toList(), ListOffsetsHandler::findDuplicates)));
         for (ListOffsetsTopic topic : request.topics()) {
+            Duplicates<Integer> duplicates = Objects.requireNonNull(duplicatesByTopic.get(topic.name()));
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(topicResponse);
             for (ListOffsetsPartition partition : topic.partitions()) {
@@ -66,6 +74,7 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
                 collector.addOperation(
                         () -> {
                             permissions.requireTopic(topic.name(), AclOperation.DESCRIBE);
+                            duplicates.requireUnique(partition.partitionIndex());
                             return listOffset(image, request, topic.name(), partition);
                         },
                         listed -> result.setOffset(listed.offset())
@@ -82,9 +91,6 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
 
     private CompletableFuture<ListedOffset> listOffset(
             MetadataImage image, ListOffsetsRequest request, String topicName, ListOffsetsPartition partition) {
-        if (request.duplicatePartitions().contains(new TopicPartition(topicName, partition.partitionIndex()))) {
-            throw new RequestException(Errors.INVALID_REQUEST, "The request names a partition more than once");
-        }
         long timestamp = partition.timestamp();
         if (timestamp < 0
                 && (timestamp < -FIRST_VERSIONS_OF_CONSTANTS.size()
@@ -99,6 +105,13 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
                 timestamp,
                 request.data().isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
                 request.timeoutMs() > 0 ? request.timeoutMs() : DEFAULT_TIMEOUT_MS);
+    }
+
+    /** {@link ListOffsetsRequest#duplicatePartitions} is empty for a large request. */
+    private static Duplicates<Integer> findDuplicates(List<ListOffsetsTopic> entries) {
+        return new Duplicates<>(entries.stream()
+                .flatMap(entry -> entry.partitions().stream())
+                .map(ListOffsetsPartition::partitionIndex));
     }
 
     private static short translateError(short errorCode, short version) {

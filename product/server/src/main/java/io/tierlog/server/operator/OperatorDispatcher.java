@@ -45,7 +45,7 @@ public final class OperatorDispatcher {
                 header.correlationId(),
                 false,
                 // The description of a large cluster takes too long to encode on a shard.
-                () -> handleRequest(permissions, OperatorProtocol.decodeRequest(header.requestApiVersion(), body))
+                () -> handleRequest(permissions, header.requestApiVersion(), body)
                         .thenCompose(result -> worker.submit(() -> createBody(OperatorProtocol.encodeResult(result)))),
                 failure -> createBody(OperatorProtocol.encodeFailure(failure)));
     }
@@ -54,10 +54,12 @@ public final class OperatorDispatcher {
         return writer -> writer.writeByteArray(encoded);
     }
 
-    private CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request) {
-        if (requiresAuthentication) {
-            AccessRules.authorizeOperatorRequest(permissions, request.getClass());
-        }
+    private CompletableFuture<?> handleRequest(Permissions permissions, short version, byte[] body) {
+        OperatorRequest<?> request = OperatorProtocol.decodeRequest(version, body, operation -> {
+            if (requiresAuthentication) {
+                AccessRules.authorizeOperatorRequest(permissions, operation);
+            }
+        });
         return handler.handleRequest(permissions, request);
     }
 }

@@ -7,6 +7,7 @@ import io.tierlog.common.RequestException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -46,8 +47,12 @@ public final class OperatorProtocol {
                 .flip();
     }
 
-    /** Parses the bytes after the request header; throws {@link RequestException} if they are not a known request. */
-    public static OperatorRequest<?> decodeRequest(short version, byte[] body) {
+    /**
+     * Parses the bytes after the request header; throws {@link RequestException} if they are not a known request.
+     *
+     * @param authorizer gets the class of the request before its fields are decoded, and may throw
+     */
+    public static OperatorRequest<?> decodeRequest(short version, byte[] body, Consumer<Class<?>> authorizer) {
         if (version != VERSION) {
             throw new RequestException(
                     Errors.UNSUPPORTED_VERSION,
@@ -55,11 +60,10 @@ public final class OperatorProtocol {
                             .formatted(version, VERSION));
         }
         try {
-            OperatorRequest<?> request = MAPPER.readValue(body, OperatorRequest.class);
-            if (request == null) {
-                throw new RequestException(Errors.INVALID_REQUEST, "The operator request is null");
-            }
-            return request;
+            Class<?> operation = OperatorRequestScanner.findOperation(body);
+            authorizer.accept(operation);
+            OperatorRequestScanner.checkBody(operation, body);
+            return (OperatorRequest<?>) MAPPER.readValue(body, operation);
         } catch (IOException e) {
             throw new RequestException(Errors.INVALID_REQUEST, "Invalid operator request: " + e.getMessage());
         }

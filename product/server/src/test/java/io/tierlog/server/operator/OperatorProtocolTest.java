@@ -35,7 +35,7 @@ class OperatorProtocolTest {
                     new RequestHeaderData(new ByteBufferAccessor(encoded), OperatorProtocol.REQUEST_HEADER_VERSION);
             byte[] body = new byte[encoded.remaining()];
             encoded.get(body);
-            assertThat(OperatorProtocol.decodeRequest(header.requestApiVersion(), body))
+            assertThat(OperatorProtocol.decodeRequest(header.requestApiVersion(), body, _ -> {}))
                     .isEqualTo(request);
         }
     }
@@ -66,15 +66,24 @@ class OperatorProtocolTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "null", "{}", "[", "{\"operation\":\"Unknown\"}"})
     void refusesInvalidBodies(String body) {
-        assertThatThrownBy(() ->
-                        OperatorProtocol.decodeRequest(OperatorProtocol.VERSION, body.getBytes(StandardCharsets.UTF_8)))
+        assertThatThrownBy(() -> OperatorProtocol.decodeRequest(
+                        OperatorProtocol.VERSION, body.getBytes(StandardCharsets.UTF_8), _ -> {}))
                 .isInstanceOfSatisfying(
                         RequestException.class, e -> assertThat(e.getError()).isEqualTo(Errors.INVALID_REQUEST));
     }
 
     @Test
+    void authorizesBeforeItDecodesTheFields() {
+        byte[] body = "{\"operation\":\"CreateHold\", malformed".getBytes(StandardCharsets.UTF_8);
+        assertThatThrownBy(() -> OperatorProtocol.decodeRequest(OperatorProtocol.VERSION, body, operation -> {
+                    throw new RequestException(Errors.CLUSTER_AUTHORIZATION_FAILED, operation.getSimpleName());
+                }))
+                .hasMessage("CreateHold");
+    }
+
+    @Test
     void refusesNewerVersion() {
-        assertThatThrownBy(() -> OperatorProtocol.decodeRequest((short) 1, new byte[0]))
+        assertThatThrownBy(() -> OperatorProtocol.decodeRequest((short) 1, new byte[0], _ -> {}))
                 .hasMessageContaining("version=1");
     }
 }

@@ -83,7 +83,9 @@ public final class ReplicaReader {
             }
             int emptyBytes = RecordBatches.findEmptyPrefixBytes(batches.getBatches());
             boolean hasRecords = emptyBytes < batches.getBatches().readableBytes();
-            if (hasRecords) { batches.getBatches().skipBytes(emptyBytes); }
+            if (hasRecords) {
+                batches.getBatches().skipBytes(emptyBytes);
+            }
             long nextOffset = hasRecords
                     ? limitOffset
                     : replica.getRemoteLog().skipGaps(RecordBatches.findEndOffset(batches.getBatches()));
