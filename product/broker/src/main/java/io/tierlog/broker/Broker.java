@@ -88,6 +88,7 @@ public final class Broker {
                         config.shardCount(),
                         config.heapBytes()),
                 this::distributeImage,
+                this::awaitQueuedImages,
                 this::distributeAssignments);
         this.bucket = new IdentifiedBucket(objectStore, environment.fatalErrorHandler());
         this.tiering =
@@ -275,6 +276,13 @@ public final class Broker {
                 .reduce(
                         CompletableFuture.completedFuture(false),
                         (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+    }
+
+    /** Completes when each event loop that serves clients has applied the images that are queued on it. */
+    private CompletableFuture<?> awaitQueuedImages() {
+        return CompletableFuture.allOf(logServices.stream()
+                .map(service -> CompletableFuture.runAsync(() -> {}, service.getEventLoop()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private void distributeImage(MetadataImage image, List<TopicChange> changes, long brokerEpoch) {

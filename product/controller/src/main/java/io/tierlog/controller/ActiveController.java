@@ -69,6 +69,7 @@ final class ActiveController implements BucketJobs.Host {
     private final ScopedLoop loop;
     private final FailureDetector detector;
     private final ReaderRegistry readers;
+    private final PropagationBarrier propagation;
     private final ProposalQueue proposals;
     private final LogReports logReports = new LogReports();
     private final SessionSynchronizer synchronizer;
@@ -96,6 +97,7 @@ final class ActiveController implements BucketJobs.Host {
         this.loop = new ScopedLoop(controllerLoop);
         this.detector = new FailureDetector(config, runningClock, this::getImage);
         this.readers = new ReaderRegistry(runningClock);
+        this.propagation = new PropagationBarrier(detector, this::getImage);
         this.proposals = new ProposalQueue(
                 log,
                 owner::getState,
@@ -164,6 +166,7 @@ final class ActiveController implements BucketJobs.Host {
             detector.removeObsoleteSessions(getImage());
             periodicDecisions.checkBrokers(getImage());
             readers.publishReaders(detector.getSessions());
+            propagation.releaseReplies();
         }
     }
 
@@ -174,6 +177,7 @@ final class ActiveController implements BucketJobs.Host {
                 session.sendFrame(frame);
             }
         }
+        propagation.handleDelta(entry);
         if (bucketJobs != null) {
             bucketJobs.handleRecords(entry.records());
         }
@@ -233,6 +237,10 @@ final class ActiveController implements BucketJobs.Host {
                         requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
             }
             case BrokerMessage.Request request -> handleRequest(session, request);
+            case BrokerMessage.ImageConfirmed(long round) -> {
+                session.recordConfirmation(round);
+                propagation.releaseReplies();
+            }
             case BrokerMessage.ReaderHeartbeat(ReaderRegistration reader) -> readers.recordHeartbeat(session, reader);
             case BrokerMessage.Hello _, BrokerMessage.ReaderHello _ -> session.close(false);
         }
@@ -316,7 +324,10 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     private void proposeRequest(BrokerSession session, BrokerMessage.Request request) {
-        proposeInSession(session, selectPriority(request.request()), entry -> decideRequest(entry, session, request));
+        proposeInSession(session, selectPriority(request.request()), entry -> {
+            Runnable reply = decideRequest(entry, session, request);
+            return () -> propagation.submitReply(session, request.request(), reply);
+        });
     }
 
     private void proposeInSession(BrokerSession session, Priority priority, ProposalQueue.Proposal proposal) {

@@ -25,6 +25,8 @@ final class BrokerSession {
     private boolean closed;
     private boolean crashed;
     private int pendingRequestCount;
+    private long requestedRound;
+    private long confirmedRound;
 
     BrokerSession(Connection connection, BrokerMessage.Hello hello) {
         this.connection = connection;
@@ -91,6 +93,23 @@ final class BrokerSession {
     int adjustPendingRequestCount(int difference) {
         pendingRequestCount += difference;
         return pendingRequestCount;
+    }
+
+    /** Returns the highest round of {@link PropagationBarrier} that the broker has confirmed in this session, or 0. */
+    long getConfirmedRound() {
+        return confirmedRound;
+    }
+
+    /** Requests the confirmation of {@code round}, unless the broker has confirmed it or an earlier request is unanswered. */
+    void requestConfirmation(long round) {
+        if (isSubscribed() && confirmedRound == requestedRound && confirmedRound < round) {
+            requestedRound = round;
+            sendMessage(new ControllerMessage.ConfirmImage(round));
+        }
+    }
+
+    void recordConfirmation(long round) {
+        confirmedRound = round;
     }
 
     /** Closes the connection; with {@code isCrash}, the broker counts as failed at once instead of after the timeout. */

@@ -173,7 +173,9 @@ final class FailureDetector {
                 : 2 * responsiveCount > others.size();
     }
 
-    private @Nullable BrokerSession findSession(int brokerId) {
+    /** Returns the latest session of the registered process of {@code brokerId}. */
+    @Nullable
+    BrokerSession findSession(int brokerId) {
         BrokerRegistration broker = imageSupplier.get().getBroker(brokerId);
         return broker == null ? null : sessionsByStartId.get(broker.startId());
     }

@@ -136,8 +136,8 @@ final class KafkaServer {
                 loop,
                 new ClientRedirection(
                         dispatcher,
-                        apiKeyId ->
-                                ClientRedirection.shouldLeaveBroker(broker.getHealth(), environment.random(), apiKeyId),
+                        (session, apiKeyId) -> ClientRedirection.shouldLeaveBroker(
+                                broker.getHealth(), environment.random(), session, apiKeyId),
                         loop));
     }
 

@@ -85,7 +85,7 @@ final class ReaderServer {
                 (_, request) -> handleOperatorRequest(clusterMetadata, request),
                 new BatchAppender(refuseBatch, 1, environment.fatalErrorHandler()),
                 queues);
-        return new KafkaListener.Shard(loop, new ClientRedirection(dispatcher, _ -> !shard.hasLease(), loop));
+        return new KafkaListener.Shard(loop, new ClientRedirection(dispatcher, (_, _) -> !shard.hasLease(), loop));
     }
 
     private ApiTable createApiTable(ShardMetadata metadata, ReaderShard shard) {

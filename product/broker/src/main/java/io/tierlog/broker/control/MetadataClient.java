@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +62,7 @@ public final class MetadataClient implements ControllerClient {
     private final NodeEnvironment environment;
     private final MetadataClientConfig config;
     private final Listener listener;
+    private final Supplier<CompletableFuture<?>> imageBarrier;
     private final EventLoop loop;
     private final UUID startId;
     private final PositionFile positionFile;
@@ -86,15 +88,22 @@ public final class MetadataClient implements ControllerClient {
     private volatile boolean connected;
     private volatile List<ReaderRegistration> readers = List.of();
 
-    /** {@code assignmentListener} receives the replicas of this broker's partitions, as its disk has them. */
+    /**
+     * Creates a client that is not yet connected.
+     *
+     * @param imageBarrier returns a future that completes when the images that {@code listener} has received are in force
+     * @param assignmentListener receives the replicas of this broker's partitions, as its disk has them
+     */
     public MetadataClient(
             NodeEnvironment environment,
             MetadataClientConfig config,
             Listener listener,
+            Supplier<CompletableFuture<?>> imageBarrier,
             Consumer<Map<PartitionId, List<Integer>>> assignmentListener) {
         this.environment = environment;
         this.config = config;
         this.listener = listener;
+        this.imageBarrier = imageBarrier;
         this.loop = environment.threads().createEventLoop("metadata-client");
         this.startId = environment.generateId();
         this.positionFile = new PositionFile(environment, loop, config.dataDirectory());
@@ -268,6 +277,7 @@ public final class MetadataClient implements ControllerClient {
                 }
             }
             case ControllerMessage.Synchronized _ -> handleSynchronized(link);
+            case ControllerMessage.ConfirmImage(long round) -> confirmImage(link, round);
             case ControllerMessage.ReaderList list -> readers = list.readers();
             case ControllerMessage.RegistrationRefused(String reason) ->
                 stopBroker("The controller refused the registration: " + reason);
@@ -278,6 +288,18 @@ public final class MetadataClient implements ControllerClient {
             case ControllerMessage.ClockReading _, ControllerMessage.Active _, ControllerMessage.Standby _ ->
                 throw new IllegalStateException("The link handles " + message);
         }
+    }
+
+    private void confirmImage(ControllerLink link, long round) {
+        long currentSessionNumber = sessionNumber;
+        loop.handleCompletion(
+                imageBarrier.get(),
+                _ -> {
+                    if (link.equals(sessionLink) && sessionNumber == currentSessionNumber) {
+                        link.sendMessage(new BrokerMessage.ImageConfirmed(round));
+                    }
+                },
+                environment.fatalErrorHandler());
     }
 
     private void handleSynchronized(ControllerLink link) {

@@ -45,6 +45,9 @@ public final class BrokerHealth {
     /** Longer than the election of a controller. */
     private static final int CONTROLLER_LOST_TICKS = 25;
 
+    /** When a quorum returns, the brokers get their sessions within this time of each other. */
+    private static final int PEER_SESSION_TICKS = 20;
+
     private static final int REPLICA_CHECK_TICKS = 5;
 
     /** The delay probes stop after this time without an append, unless the broker is demoted. */
@@ -61,10 +64,16 @@ public final class BrokerHealth {
     private final Function<Boolean, CompletableFuture<Boolean>> replicaCheck;
     private @Nullable MetadataImage image;
     private int disconnectedTicks;
+
+    /** The consecutive ticks in which another broker had a controller session and this one had none. */
+    private int peerSessionTicks;
+
     private boolean checkingReplicas;
     private boolean hasCutOffReplica;
     private volatile BrokerCondition condition = BrokerCondition.HEALTHY;
     private volatile Isolation isolation = Isolation.NONE;
+    private volatile boolean imageOutdated;
+    private volatile boolean inMinority;
     private volatile boolean ownPortUnreachable;
     private volatile boolean hasAnsweringPeer;
 
@@ -135,6 +144,16 @@ public final class BrokerHealth {
 
     public Isolation getIsolation() {
         return isolation;
+    }
+
+    /** Returns whether the cluster is known to have continued without this broker. It holds until the next controller session. */
+    public boolean isImageOutdated() {
+        return imageOutdated;
+    }
+
+    /** Returns whether the broker reaches neither an active controller nor a majority of the brokers. */
+    public boolean isInMinority() {
+        return inMinority;
     }
 
     /** Returns why the broker cannot serve its clients or lead. It does not depend on any shard. */
@@ -222,8 +241,11 @@ public final class BrokerHealth {
                     },
                     _ -> checkingReplicas = false);
         }
+        peerSessionTicks = disconnectedTicks > 0 && peers.hasPeerWithSession() ? peerSessionTicks + 1 : 0;
+        imageOutdated = controllerLost && (imageOutdated || peerSessionTicks >= PEER_SESSION_TICKS);
+        inMinority = controllerLost && !peers.reachesMajority();
         Isolation current = Isolation.NONE;
-        if (controllerLost && peers.hasPeerWithSession()) {
+        if (imageOutdated || (controllerLost && peers.hasPeerWithSession())) {
             current = Isolation.CERTAIN;
         } else if (controllerLost && hasCutOffReplica) {
             current = Isolation.POSSIBLE;

@@ -81,6 +81,11 @@ final class PeerMonitor {
         return streamAnsweringPeers().findAny().isPresent();
     }
 
+    /** Returns whether this broker and the peers that answer are more than half of the active brokers. */
+    boolean reachesMajority() {
+        return 2 * (streamAnsweringPeers().count() + 1) > probes.size() + 1;
+    }
+
     /** Returns the lower median, which a slow minority of the peers does not raise, or 0 without peers. */
     int computeMedianRoundTripMs() {
         int[] roundTripsMs = streamAnsweringPeers()

@@ -10,6 +10,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RetentionLimits;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.TopicPolicy;
 import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,6 +135,11 @@ final class DeletionDecisions {
         }
         TopicConfig config = restoreRetention(topic);
         if (topic.isDeleted()) {
+            if (TopicPolicy.selectPolicy(name).internal()) {
+                throw new RequestException(
+                        Errors.INVALID_TOPIC_EXCEPTION,
+                        "The name %s is reserved for an internal topic".formatted(name));
+            }
             entry.requireFreeTopicName(name);
             entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topicId, name, Topic.NOT_DELETED));
         }

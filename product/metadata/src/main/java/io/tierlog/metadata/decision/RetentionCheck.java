@@ -19,7 +19,7 @@ import org.apache.kafka.common.protocol.Errors;
 final class RetentionCheck {
     private RetentionCheck() {}
 
-    /** Returns whether the expiry is routine: the limits before a recent lowering allow it too. */
+    /** Returns whether the expiry is routine: the limits that an undelete would restore allow it too. */
     static boolean requireExpired(PendingEntry entry, ControllerRequest.ExpireSegments request) {
         PartitionId partitionId = request.advance().partitionId();
         RemoteLog log = entry.requireLeaderEpoch(partitionId, request.advance().leaderEpoch())
@@ -32,7 +32,8 @@ final class RetentionCheck {
         TopicConfig config = topic.config();
         long ageMs = entry.getImage().clusterTimeMs() - findLastCommitTimeMs(log, request);
         long retainedBytes = computeRetainedBytes(log, request);
-        boolean expired = RetentionLimits.fromConfig(config).allowsRemoval(ageMs, retainedBytes);
+        RetentionLimits limits = RetentionLimits.fromConfig(config);
+        boolean expired = limits.allowsRemoval(ageMs, retainedBytes);
         if (!expired || !topic.getPolicy().appliesRetention()) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
@@ -46,7 +47,7 @@ final class RetentionCheck {
                                     retainedBytes));
         }
         PreviousRetention previous = topic.previousRetention();
-        return previous == null || previous.limits().allowsRemoval(ageMs, retainedBytes);
+        return previous == null || limits.computeMaximum(previous.limits()).allowsRemoval(ageMs, retainedBytes);
     }
 
     private static long findLastCommitTimeMs(RemoteLog log, ControllerRequest.ExpireSegments request) {

@@ -50,5 +50,8 @@ public sealed interface BrokerMessage {
     /** Keeps a reader in the controller's list. It is sent only while the reader has the current image. */
     record ReaderHeartbeat(ReaderRegistration reader) implements BrokerMessage {}
 
+    /** Answers {@link ControllerMessage.ConfirmImage}. */
+    record ImageConfirmed(long round) implements BrokerMessage {}
+
     record Request(long requestId, ControllerRequest<?> request) implements BrokerMessage {}
 }

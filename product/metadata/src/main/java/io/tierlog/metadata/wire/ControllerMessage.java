@@ -38,6 +38,9 @@ public sealed interface ControllerMessage {
     /** The running readers in id order. It is sent on change, and to a new session unless it is empty. */
     record ReaderList(List<ReaderRegistration> readers) implements ControllerMessage {}
 
+    /** The broker answers once each event loop that serves clients has applied the deltas that precede this message. */
+    record ConfirmImage(long round) implements ControllerMessage {}
+
     record RegistrationRefused(String message) implements ControllerMessage {}
 
     /** The result of a committed request, in the format of {@link MetadataCodec#encodeResult}. */

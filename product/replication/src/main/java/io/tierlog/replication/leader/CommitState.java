@@ -127,6 +127,11 @@ final class CommitState {
         return state.fullyUploaded() || (openProposal != null && openProposal.fullyUploadedOffset() >= 0);
     }
 
+    /** Returns whether the controller may elect a replica that confirms nothing to this leader, because the bucket has every record. */
+    boolean hasElectableNonMember() {
+        return mayBeFullyUploaded() && requiredFollowers.length < followers.length;
+    }
+
     /** Returns whether {@code follower} is in the committed ISR. */
     boolean isMember(FollowerProgress follower) {
         return state.isr().contains(follower.getBrokerId());

@@ -6,6 +6,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,14 @@ final class LeaderRequests {
     /** Sends {@code proposal}, and runs {@code onAnswered} after any outcome, because only an image proves one. */
     void sendProposal(ControllerRequest.AlterPartition proposal, Runnable onAnswered) {
         loop.handleCompletion(controller.sendRequest(proposal), _ -> onAnswered.run(), _ -> onAnswered.run());
+    }
+
+    /** Sends a read barrier, and passes whether it has succeeded to {@code onAnswered}. */
+    void sendReadBarrier(Consumer<Boolean> onAnswered) {
+        loop.handleCompletion(
+                controller.sendRequest(new ControllerRequest.ReadBarrier()),
+                _ -> onAnswered.accept(true),
+                _ -> onAnswered.accept(false));
     }
 
     /** Requests another leader and returns true, unless {@code stalledTicks} is below the current backoff. */

@@ -106,9 +106,10 @@ public final class PartitionLeader implements Leadership {
         return commitState.isEpochMarkerCommitted();
     }
 
-    /** Returns whether frames arrive from every follower that commits wait for. */
+    /** Returns whether frames arrive from every follower that commits wait for, and no other one can be elected. */
     public boolean reachesIsr() {
-        return Arrays.stream(commitState.getRequiredFollowers()).noneMatch(FollowerProgress::isUnreachable);
+        return !commitState.hasElectableNonMember()
+                && Arrays.stream(commitState.getRequiredFollowers()).noneMatch(FollowerProgress::isUnreachable);
     }
 
     @Override
@@ -379,8 +380,25 @@ public final class PartitionLeader implements Leadership {
         }
         long confirmedProbe = commitState.getConfirmedProbe(probes.getLastProbe());
         while (!confirmations.isEmpty() && confirmations.getFirst().probe() <= confirmedProbe) {
-            confirmations.removeFirst().result().complete(null);
+            CompletableFuture<Void> result = confirmations.removeFirst().result();
+            if (commitState.hasElectableNonMember()) {
+                confirmWithController(result);
+            } else {
+                result.complete(null);
+            }
         }
+    }
+
+    /** The image of an earlier election precedes the barrier's result, and stops this leader. */
+    private void confirmWithController(CompletableFuture<Void> result) {
+        requests.sendReadBarrier(succeeded -> {
+            if (succeeded && !stopped) {
+                result.complete(null);
+            } else {
+                result.completeExceptionally(createConfirmationFailure(
+                        Errors.NOT_LEADER_OR_FOLLOWER, "The controller has not confirmed it"));
+            }
+        });
     }
 
     /** Returns whether a restore would find this replica, and a recovery would know which records this epoch replaces. */
@@ -488,13 +506,14 @@ public final class PartitionLeader implements Leadership {
 
     private void failConfirmations(Errors error, String reason) {
         while (!confirmations.isEmpty()) {
-            confirmations
-                    .removeFirst()
-                    .result()
-                    .completeExceptionally(new RequestException(
-                            error,
-                            "Cannot confirm leaderEpoch=%d of partition=%s: %s"
-                                    .formatted(leaderEpoch, log.getPartitionId(), reason)));
+            confirmations.removeFirst().result().completeExceptionally(createConfirmationFailure(error, reason));
         }
+    }
+
+    private RequestException createConfirmationFailure(Errors error, String reason) {
+        return new RequestException(
+                error,
+                "Cannot confirm leaderEpoch=%d of partition=%s: %s"
+                        .formatted(leaderEpoch, log.getPartitionId(), reason));
     }
 }

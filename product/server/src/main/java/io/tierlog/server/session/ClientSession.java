@@ -39,6 +39,16 @@ public final class ClientSession {
         return userName != null;
     }
 
+    /** Returns whether the listener authenticates and authorizes its clients. */
+    public boolean hasAccessPolicy() {
+        return policy != null;
+    }
+
+    /** Returns whether ACLs decide what the authenticated client may do. */
+    public boolean isSubjectToAcls() {
+        return policy != null && !policy.isSuperUser(AccessPolicy.PRINCIPAL_PREFIX + requireUserName());
+    }
+
     /** Takes the identity of a verified client certificate. */
     public void acceptCertificate(String subjectName) {
         if (!loginStarted) {

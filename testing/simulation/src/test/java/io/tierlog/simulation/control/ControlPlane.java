@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** Production controllers and metadata clients in a simulation, without the rest of the brokers. */
@@ -124,7 +125,11 @@ final class ControlPlane {
                 1,
                 0);
         broker.client = new MetadataClient(
-                environment, config, (image, _, brokerEpoch) -> broker.recordImage(image, brokerEpoch), _ -> {});
+                environment,
+                config,
+                (image, _, brokerEpoch) -> broker.recordImage(image, brokerEpoch),
+                () -> CompletableFuture.completedFuture(null),
+                _ -> {});
         broker.client.start();
         return broker;
     }

@@ -2,6 +2,7 @@ package io.tierlog.systemtests.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.jdi.Bootstrap;
 import com.sun.jdi.ThreadReference;
@@ -17,10 +18,13 @@ import io.tierlog.systemtests.harness.ServiceProcess;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.operations.Monitoring;
+import io.tierlog.systemtests.protocol.RawConnection;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -36,6 +40,10 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ElectionNotNeededException;
 import org.apache.kafka.common.errors.PreferredLeaderNotAvailableException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -162,6 +170,24 @@ class PartialFailureTest {
                         .get();
                 assertThat(pollValue(reader.getValue())).isEqualTo("after");
             }
+        }
+    }
+
+    @Test
+    void closesTheCoordinatorConnectionsOfABrokerThatIsCutOff() throws Exception {
+        cutOffBroker(relayControllerConnection());
+        waitForReadiness(503, "reaches neither");
+
+        for (ApiMessage request : List.of(
+                new OffsetCommitRequestData().setGroupId("billing"),
+                new EndTxnRequestData().setTransactionalId("billing"),
+                new InitProducerIdRequestData().setTransactionalId(null))) {
+            Conditions.waitUntil("broker 1 closes the connection at " + request, Duration.ofSeconds(40), () -> {
+                try (RawConnection connection =
+                        new RawConnection(cluster.getLayout().getAddress(BROKER))) {
+                    return catchThrowable(() -> connection.call(request, 3)) instanceof EOFException;
+                }
+            });
         }
     }
 

@@ -1,0 +1,88 @@
+package io.tierlog.controller;
+
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.wire.LogEntry;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+
+/**
+ * Delays the reply to a change that withdraws something from clients until every broker that is not fenced has applied it.
+ * Each such change starts a round, which the brokers confirm. Serves one leadership, and is owned by the controller's loop.
+ */
+final class PropagationBarrier {
+    private record DelayedReply(long round, BrokerSession session, Runnable action) {}
+
+    private final FailureDetector detector;
+    private final Supplier<MetadataImage> imageSupplier;
+    private final ArrayDeque<DelayedReply> replies = new ArrayDeque<>();
+
+    /** The first round covers the changes of earlier leaderships. */
+    private long currentRound = 1;
+
+    /** A fenced leader commits until its followers have applied the fencing, so every reply also waits for this round. */
+    private long brokerChangeRound;
+
+    PropagationBarrier(FailureDetector detector, Supplier<MetadataImage> imageSupplier) {
+        this.detector = detector;
+        this.imageSupplier = imageSupplier;
+    }
+
+    /** Runs {@code reply} now or later. A rejection waits like a result, because it can reveal an earlier change. */
+    void submitReply(BrokerSession session, ControllerRequest<?> request, Runnable reply) {
+        ControllerRequest<?> change =
+                request instanceof ControllerRequest.Attributed<?> attributed ? attributed.request() : request;
+        switch (change) {
+            case ControllerRequest.DeleteTopic _,
+                    ControllerRequest.UndeleteTopic _,
+                    ControllerRequest.PurgeTopic _,
+                    ControllerRequest.AlterTopicSettings _,
+                    ControllerRequest.AlterAcls _,
+                    ControllerRequest.AlterScramCredential _ -> delayReply(++currentRound, session, reply);
+            // Without a requester it trims an internal topic.
+            case ControllerRequest.AdvanceLogStart _
+            when request instanceof ControllerRequest.Attributed<?> -> delayReply(++currentRound, session, reply);
+            // The name may be that of a topic whose deletion is not yet acknowledged.
+            case ControllerRequest.CreateTopic _ -> delayReply(currentRound, session, reply);
+            default -> reply.run();
+        }
+    }
+
+    /** Called after the delta of {@code entry} has been sent to the sessions. */
+    void handleDelta(LogEntry entry) {
+        if (entry.records().stream().anyMatch(MetadataRecord.BrokerChanged.class::isInstance)) {
+            brokerChangeRound = ++currentRound;
+        }
+        releaseReplies();
+    }
+
+    /** Requests the missing confirmations, and sends the replies that need no further one. */
+    void releaseReplies() {
+        if (replies.isEmpty()) {
+            return;
+        }
+        long confirmedRound = currentRound;
+        for (BrokerRegistration broker : imageSupplier.get().brokers().values()) {
+            if (broker.status() != BrokerRegistration.Status.FENCED) {
+                BrokerSession session = detector.findSession(broker.brokerId());
+                confirmedRound = Math.min(confirmedRound, session == null ? 0 : session.getConfirmedRound());
+                if (session != null) {
+                    session.requestConfirmation(currentRound);
+                }
+            }
+        }
+        while (!replies.isEmpty() && Math.max(replies.getFirst().round(), brokerChangeRound) <= confirmedRound) {
+            DelayedReply reply = replies.removeFirst();
+            reply.session().adjustPendingRequestCount(-1);
+            reply.action().run();
+        }
+    }
+
+    private void delayReply(long round, BrokerSession session, Runnable reply) {
+        session.adjustPendingRequestCount(1);
+        replies.add(new DelayedReply(round, session, reply));
+        releaseReplies();
+    }
+}

@@ -1,0 +1,79 @@
+package io.tierlog.metadata.decision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** The decisions about hidden records, with a deletion delay of one day. */
+class PendingDeletionTest {
+    private final TestCluster cluster = new TestCluster(3);
+    private final PartitionId partition = cluster.createPartition(1, 2, 3);
+    private final DecisionInputs inputs = new DecisionInputs(
+            new Random(1),
+            _ -> true,
+            (_, _) -> false,
+            new LogReports(),
+            () -> 0,
+            () -> 0,
+            Duration.ofDays(1).toMillis());
+
+    @Test
+    void removesNothingUnderARetentionThatWasRaised() {
+        cluster.changeSetting(partition, "retention.ms", "5000");
+        changeRetention(-1, 200);
+        for (long endOffset = 10; endOffset <= 40; endOffset += 10) {
+            cluster.uploadSegment(partition, endOffset);
+        }
+        cluster.runOperation(entry -> entry.advanceClusterTime(cluster.image.clusterTimeMs() + 10_000));
+
+        sendRequest(new ControllerRequest.ExpireSegments(createAdvance(20), 0, 40, 0));
+        assertThat(cluster.getRemoteLog(partition).logStartOffset()).isEqualTo(20);
+        sendRequest(new ControllerRequest.UndeleteTopic(partition.topicId(), "events"));
+
+        assertThat(cluster.getRemoteLog(partition).logStartOffset()).isZero();
+        assertThat(cluster.getRemoteLog(partition).segments()).hasSize(4);
+    }
+
+    @Test
+    void refusesToUndeleteUnderAnInternalName() {
+        sendRequest(new ControllerRequest.DeleteTopic(partition.topicId()));
+
+        TestCluster.assertRefused(
+                Errors.INVALID_TOPIC_EXCEPTION,
+                () -> sendRequest(new ControllerRequest.UndeleteTopic(partition.topicId(), Topic.OFFSETS_TOPIC_NAME)));
+
+        assertThat(cluster.image.getTopic(partition.topicId()).isDeleted()).isTrue();
+    }
+
+    private ControllerRequest.AdvanceLogStart createAdvance(long offset) {
+        return new ControllerRequest.AdvanceLogStart(
+                partition, cluster.getState(partition).leaderEpoch(), offset, -1);
+    }
+
+    private void changeRetention(long retentionMs, long retentionBytes) {
+        sendRequest(new ControllerRequest.AlterTopicSettings(
+                partition.topicId(),
+                new TreeMap<>(Map.of(
+                        "retention.ms", Long.toString(retentionMs), "retention.bytes", Long.toString(retentionBytes))),
+                List.of(),
+                false,
+                false));
+    }
+
+    private void sendRequest(ControllerRequest<?> request) {
+        EntryBuilder entry = new EntryBuilder(cluster.image, inputs);
+        entry.decideRequest(request);
+        cluster.image = cluster.image.applyEntry(
+                new MetadataPosition(1, cluster.image.position().index() + 1), entry.getRecords());
+    }
+}
