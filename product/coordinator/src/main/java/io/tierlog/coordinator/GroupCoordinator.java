@@ -8,6 +8,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.state.AdminRequests;
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.coordinator.state.MembershipRequests;
 import io.tierlog.coordinator.state.OffsetRequests;
 import io.tierlog.coordinator.transaction.TransactionMetrics;
@@ -142,10 +143,12 @@ public final class GroupCoordinator {
                         groups -> MembershipRequests.handleConsumerHeartbeat(groups.table(), origin, request)));
     }
 
-    public CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request) {
+    /** After NETWORK_EXCEPTION, the caller must close the connection of {@code sender}. */
+    public CompletableFuture<OffsetCommitResponseData> commitOffsets(
+            OffsetCommitRequestData request, CommitSender sender) {
         return submitRequest(
                 request.groupId(),
-                GroupOperation.createWrite(groups -> groups.offsets().commitOffsets(request, null)));
+                GroupOperation.createWrite(groups -> groups.offsets().commitOffsets(request, sender)));
     }
 
     public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchOffsets(

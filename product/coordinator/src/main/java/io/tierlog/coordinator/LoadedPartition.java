@@ -21,6 +21,7 @@ import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.MemberIds;
 import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.participant.TransactionParticipant;
+import io.tierlog.coordinator.state.CommitConnections;
 import io.tierlog.coordinator.state.GroupTable;
 import io.tierlog.coordinator.state.OffsetRequests;
 import io.tierlog.coordinator.state.StagedOffsets;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class LoadedPartition {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMinutes(1);
 
+    /** The {@link CommitConnections} of 16 partitions take at most an eighth of the broker's budget. */
+    private static final int COMMIT_CONNECTIONS_BUDGET_DIVISOR = 128;
+
     private final CoordinatorConfig config;
     private final Clock clock;
     private final CoordinatorMetrics metrics;
@@ -59,6 +63,7 @@ final class LoadedPartition {
     private final LoadedGroups groups;
     private final GroupTable table;
     private final StagedOffsets stagedOffsets;
+    private final CommitConnections commitConnections;
     private final Deadline maintenance;
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
     private long nextRequestId;
@@ -112,9 +117,12 @@ final class LoadedPartition {
         StateLog log = new StateLog(channel, writer, confirmer);
         TransactionTable transactionalIds = new TransactionTable(log, budget, clock);
         this.stagedOffsets = new StagedOffsets(table, log, budget, imageSupplier);
+        this.commitConnections =
+                new CommitConnections(clock, budget, config.maxBrokerStateBytes() / COMMIT_CONNECTIONS_BUDGET_DIVISOR);
         this.groups = new LoadedGroups(
                 table,
-                new OffsetRequests(table, stagedOffsets, groupConfig, budget, imageSupplier, recordWriter),
+                new OffsetRequests(
+                        table, stagedOffsets, commitConnections, groupConfig, budget, imageSupplier, recordWriter),
                 transactionalIds,
                 new TransactionCoordinator(
                         environment,
@@ -238,6 +246,7 @@ final class LoadedPartition {
         maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());
         table.removeOffsetsOfDeletedTopics();
         table.deleteExpiredGroups();
+        commitConnections.removeExpiredEntries();
         groups.transactions().expireIds();
         onImageChanged();
     }

@@ -6,6 +6,7 @@ import io.tierlog.common.io.Futures;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.participant.TransactionalWrite;
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.coordinator.transaction.TransactionCoordinator;
 import io.tierlog.coordinator.transaction.TransactionSummary;
 import java.util.List;
@@ -27,32 +28,45 @@ public final class TransactionService {
 
     /** See {@link TransactionCoordinator#initProducer}. */
     public CompletableFuture<ProducerIdentity> initProducer(
-            String transactionalId, int timeoutMs, ProducerIdentity expected) {
+            String transactionalId, int timeoutMs, ProducerIdentity expected, long connectionNanos) {
         return submitRequest(
-                transactionalId, transactions -> transactions.initProducer(transactionalId, timeoutMs, expected));
+                transactionalId,
+                transactions -> transactions.initProducer(transactionalId, timeoutMs, expected, connectionNanos));
     }
 
     /** See {@link TransactionCoordinator#addParticipants}. */
     public CompletableFuture<Long> addParticipants(
-            String transactionalId, ProducerIdentity producer, List<PartitionId> partitionIds) {
-        return submitRequest(
-                transactionalId, transactions -> transactions.addParticipants(transactionalId, producer, partitionIds));
+            String transactionalId, ProducerIdentity producer, List<PartitionId> partitionIds, long connectionNanos) {
+        return submitRequest(transactionalId, transactions -> {
+            transactions.admitConnection(transactionalId, producer, connectionNanos);
+            return transactions.addParticipants(transactionalId, producer, partitionIds);
+        });
     }
 
     /** See {@link TransactionCoordinator#endTransaction}. */
     public CompletableFuture<ProducerIdentity> endTransaction(
-            String transactionalId, ProducerIdentity producer, boolean commit, boolean endsEpoch) {
-        return submitRequest(
-                transactionalId,
-                transactions -> transactions.endTransaction(transactionalId, producer, commit, endsEpoch));
+            String transactionalId,
+            ProducerIdentity producer,
+            boolean commit,
+            boolean endsEpoch,
+            long connectionNanos) {
+        return submitRequest(transactionalId, transactions -> {
+            if (!endsEpoch) {
+                transactions.admitConnection(transactionalId, producer, connectionNanos);
+            }
+            return transactions.endTransaction(transactionalId, producer, commit, endsEpoch);
+        });
     }
 
     /** Stages the offsets of {@code request}, which the group commits if the transaction of {@code producer} does. */
     public CompletableFuture<OffsetCommitResponseData> stageOffsets(
-            TransactionalWrite write, ProducerIdentity producer, OffsetCommitRequestData request) {
+            TransactionalWrite write,
+            ProducerIdentity producer,
+            OffsetCommitRequestData request,
+            long connectionNanos) {
         return coordinator.submitRequest(request.groupId(), GroupOperation.createDeferred(groups -> {
             CompletableFuture<OffsetCommitResponseData> result = new CompletableFuture<>();
-            stageWhenAdmitted(groups, write, producer, request, result);
+            stageWhenAdmitted(groups, write, producer, request, connectionNanos, result);
             return result;
         }));
     }
@@ -88,15 +102,17 @@ public final class TransactionService {
             TransactionalWrite write,
             ProducerIdentity producer,
             OffsetCommitRequestData request,
+            long connectionNanos,
             CompletableFuture<OffsetCommitResponseData> result) {
         try {
             if (groups.participant()
                     .admitWrite(
                             producer,
                             write,
-                            () -> stageWhenAdmitted(groups, write, producer, request, result),
+                            () -> stageWhenAdmitted(groups, write, producer, request, connectionNanos, result),
                             result::completeExceptionally)) {
-                result.complete(groups.offsets().commitOffsets(request, producer));
+                result.complete(groups.offsets()
+                        .commitOffsets(request, new CommitSender(write.transactionalId(), producer, connectionNanos)));
             }
         } catch (RequestException refusal) {
             result.completeExceptionally(refusal);

@@ -202,7 +202,8 @@ class CommittedOffsetTest {
                                 .setCommittedOffset(7)));
         for (int index = 0; index < 15 * 400 / 16; index++) {
             large.await(large.coordinator.commitOffsets(
-                    new OffsetCommitRequestData().setGroupId("one-off-" + index).setTopics(List.of(topic))));
+                    new OffsetCommitRequestData().setGroupId("one-off-" + index).setTopics(List.of(topic)),
+                    large.createSender()));
         }
         double usageRatio = large.getUsageRatio();
         assertThat(usageRatio).isBetween(0.5, 0.9);

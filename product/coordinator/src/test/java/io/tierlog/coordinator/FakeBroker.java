@@ -9,6 +9,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.participant.TransactionRequest;
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
@@ -62,6 +63,9 @@ final class FakeBroker implements CoordinatorHost {
     boolean confirmsLeadership = true;
     boolean hasController = true;
     int confirmationCount;
+
+    /** The connection of the next requests; if null, each has a new one. */
+    Long fixedConnectionNanos;
 
     long logStartOffset;
     long supersededOffset;
@@ -190,6 +194,19 @@ final class FakeBroker implements CoordinatorHost {
         failOver();
     }
 
+    /** Returns the accept time of a new connection. */
+    long openConnection() {
+        return environment.clock().getMonotonicNanos();
+    }
+
+    long getConnectionNanos() {
+        return fixedConnectionNanos != null ? fixedConnectionNanos : openConnection();
+    }
+
+    CommitSender createSender() {
+        return new CommitSender("client", null, getConnectionNanos());
+    }
+
     double getUsageRatio() {
         return environment.metrics().getValue(CoordinatorMetrics.USAGE_RATIO);
     }
@@ -204,13 +221,15 @@ final class FakeBroker implements CoordinatorHost {
         var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition()
                 .setPartitionIndex(partitionIndex)
                 .setCommittedOffset(offset);
-        return coordinator.commitOffsets(new OffsetCommitRequestData()
-                .setGroupId(groupId)
-                .setMemberId(memberId)
-                .setGenerationIdOrMemberEpoch(epoch)
-                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
-                        .setName(TOPIC)
-                        .setPartitions(List.of(partition)))));
+        return coordinator.commitOffsets(
+                new OffsetCommitRequestData()
+                        .setGroupId(groupId)
+                        .setMemberId(memberId)
+                        .setGenerationIdOrMemberEpoch(epoch)
+                        .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                                .setName(TOPIC)
+                                .setPartitions(List.of(partition)))),
+                createSender());
     }
 
     CompletableFuture<OffsetCommitResponseData> commitOffset(String groupId, long offset) {

@@ -25,11 +25,13 @@ final class FakeProducer {
     }
 
     static CompletableFuture<ProducerIdentity> sendInit(FakeBroker broker, String transactionalId) {
-        return broker.coordinator.getTransactions().initProducer(transactionalId, TIMEOUT_MS, ProducerIdentity.NONE);
+        return broker.coordinator
+                .getTransactions()
+                .initProducer(transactionalId, TIMEOUT_MS, ProducerIdentity.NONE, broker.getConnectionNanos());
     }
 
     CompletableFuture<ProducerIdentity> sendInit(ProducerIdentity expected) {
-        return transactions.initProducer(transactionalId, TIMEOUT_MS, expected);
+        return transactions.initProducer(transactionalId, TIMEOUT_MS, expected, broker.getConnectionNanos());
     }
 
     CompletableFuture<OffsetCommitResponseData> sendOffset(String groupId, int partitionIndex, long offset) {
@@ -41,11 +43,12 @@ final class FakeProducer {
                 .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
                         .setName(FakeBroker.TOPIC)
                         .setPartitions(List.of(partition))));
-        return transactions.stageOffsets(new TransactionalWrite(transactionalId, usesKip890), identity, request);
+        return transactions.stageOffsets(
+                new TransactionalWrite(transactionalId, usesKip890), identity, request, broker.getConnectionNanos());
     }
 
     CompletableFuture<ProducerIdentity> sendEnd(boolean commit) {
-        return transactions.endTransaction(transactionalId, identity, commit, usesKip890);
+        return transactions.endTransaction(transactionalId, identity, commit, usesKip890, broker.getConnectionNanos());
     }
 
     FakeProducer stageOffset(String groupId, long offset) {

@@ -83,8 +83,8 @@ public final class BrokerProcess implements AutoCloseable {
         NodeSecurity security = system.getSecurity();
         AccessPolicy policy = AccessPolicy.createForNode(security.config(), security.secret());
         DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
-        ForwardedRequests forwardedRequests =
-                new ForwardedRequests(environment.threads().createEventLoop("forwarded-requests"), policy);
+        ForwardedRequests forwardedRequests = new ForwardedRequests(
+                environment.threads().createEventLoop("forwarded-requests"), environment.clock(), policy);
         Broker broker = Broker.start(
                 environment,
                 BrokerConfig.fromNodeConfig(config, budget),

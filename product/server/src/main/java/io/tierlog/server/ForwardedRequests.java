@@ -2,6 +2,7 @@ package io.tierlog.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
@@ -13,6 +14,7 @@ import io.tierlog.metadata.access.Requester;
 import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.group.ForwardedRequest;
+import io.tierlog.server.group.OffsetHandlers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -33,12 +35,14 @@ final class ForwardedRequests {
     private record Handlers(ApiTable apiTable, Supplier<MetadataImage> imageSupplier) {}
 
     private final EventLoop loop;
+    private final Clock clock;
     private final @Nullable AccessPolicy policy;
 
     /** Null until the broker serves clients. */
     private volatile @Nullable Handlers handlers;
 
-    ForwardedRequests(EventLoop loop, @Nullable AccessPolicy policy) {
+    ForwardedRequests(EventLoop loop, Clock clock, @Nullable AccessPolicy policy) {
+        this.clock = clock;
         this.loop = loop;
         this.policy = policy;
     }
@@ -46,12 +50,16 @@ final class ForwardedRequests {
     /** Returns the service, the second extra one of the broker's replication port. Thread-safe. */
     Network.Service getService() {
         return new Network.Service(loop, connection -> new ConnectionHandler() {
+            private final long startNanos = clock.getMonotonicNanos();
+
             @Override
             public void onFrame(ByteBuf frame) {
                 try {
                     ForwardedRequest request = ForwardedRequest.decodeFrame(frame);
                     loop.handleCompletion(
-                            handleRequest(request),
+                            handleRequest(
+                                    request,
+                                    Math.min(startNanos + request.connectionOffsetNanos(), clock.getMonotonicNanos())),
                             body -> sendResponse(connection, request, Unpooled.wrappedBuffer(body)),
                             _ -> sendResponse(connection, request, Unpooled.EMPTY_BUFFER));
                 } catch (IOException | RuntimeException e) {
@@ -71,7 +79,8 @@ final class ForwardedRequests {
         handlers = new Handlers(createApiTable.apply(loop), imageSupplier);
     }
 
-    private CompletableFuture<ByteBuffer> handleRequest(ForwardedRequest forwarded) throws IOException {
+    private CompletableFuture<ByteBuffer> handleRequest(ForwardedRequest forwarded, long connectionNanos)
+            throws IOException {
         Handlers current = handlers;
         if (current == null) {
             return CompletableFuture.failedFuture(new IOException("The broker is starting"));
@@ -91,15 +100,17 @@ final class ForwardedRequests {
                         requester.principal().substring(AccessPolicy.PRINCIPAL_PREFIX.length()),
                         requester.address());
         return current.apiTable()
-                .handleRequest(new RequestContext(header, null, permissions, loop), request)
+                .handleRequest(new RequestContext(header, null, permissions, loop, connectionNanos), request)
                 .handleAsync(
-                        (response, failure) -> MessageUtil.toByteBufferAccessor(
-                                        failure == null
-                                                ? response
-                                                : ApiTable.createErrorResponse(
-                                                        request, Failures.convertToRefusal(failure)),
-                                        header.apiVersion())
-                                .buffer(),
+                        (response, failure) -> OffsetHandlers.requiresNewConnection(failure)
+                                ? ByteBuffer.allocate(0)
+                                : MessageUtil.toByteBufferAccessor(
+                                                failure == null
+                                                        ? response
+                                                        : ApiTable.createErrorResponse(
+                                                                request, Failures.convertToRefusal(failure)),
+                                                header.apiVersion())
+                                        .buffer(),
                         loop);
     }
 

@@ -65,7 +65,8 @@ class BrokerMessageFuzzTest {
     }
 
     private static void decodeForwardedRequest(RandomGenerator random) throws IOException {
-        try (var output = new ByteBufOutputStream(Unpooled.buffer().writeByte(1).writeLong(9))) {
+        try (var output = new ByteBufOutputStream(
+                Unpooled.buffer().writeByte(2).writeLong(9).writeLong(-5))) {
             output.writeUTF("User:billing");
             output.writeUTF("127.0.0.1");
             ForwardedRequest.decodeFrame(mutateBuffer(output.buffer().writeZero(20), random));

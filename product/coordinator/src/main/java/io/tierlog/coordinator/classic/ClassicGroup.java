@@ -195,6 +195,11 @@ public final class ClassicGroup implements Membership {
     }
 
     @Override
+    public Map<String, Long> getCommitConnections() {
+        return members.getCommitConnections();
+    }
+
+    @Override
     public int getMemberCount() {
         return members.getCount();
     }

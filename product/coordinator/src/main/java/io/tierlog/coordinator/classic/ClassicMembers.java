@@ -46,6 +46,10 @@ final class ClassicMembers {
         return index.getAll();
     }
 
+    Map<String, Long> getCommitConnections() {
+        return index.getCommitConnections();
+    }
+
     int getCount() {
         return index.getCount();
     }

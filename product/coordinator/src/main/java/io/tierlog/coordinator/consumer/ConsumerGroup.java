@@ -17,6 +17,7 @@ import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -223,6 +224,11 @@ public final class ConsumerGroup implements Membership {
     @Override
     public String getProtocolType() {
         return ConsumerProtocol.PROTOCOL_TYPE;
+    }
+
+    @Override
+    public Map<String, Long> getCommitConnections() {
+        return members.getCommitConnections();
     }
 
     @Override

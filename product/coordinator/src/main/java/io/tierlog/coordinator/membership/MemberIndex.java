@@ -16,6 +16,7 @@ public final class MemberIndex<M> {
     private final Function<M, MemberIdentity> getIdentity;
     private final Map<String, M> membersById = new LinkedHashMap<>();
     private final Map<String, M> membersByInstanceId = new HashMap<>();
+    private final Map<String, Long> commitConnections = new HashMap<>();
 
     public MemberIndex(String groupId, Function<M, MemberIdentity> getIdentity) {
         this.groupId = groupId;
@@ -24,6 +25,11 @@ public final class MemberIndex<M> {
 
     public Collection<M> getAll() {
         return membersById.values();
+    }
+
+    /** Returns the modifiable map from a member id to the accept time of the connection of its last offset commit. */
+    public Map<String, Long> getCommitConnections() {
+        return commitConnections;
     }
 
     public int getCount() {
@@ -66,6 +72,7 @@ public final class MemberIndex<M> {
     public void removeMember(M member) {
         MemberIdentity identity = getIdentity.apply(member);
         membersById.remove(identity.memberId());
+        commitConnections.remove(identity.memberId());
         membersByInstanceId.remove(identity.instanceId(), member);
     }
 }

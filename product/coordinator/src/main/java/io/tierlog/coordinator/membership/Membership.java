@@ -2,6 +2,7 @@ package io.tierlog.coordinator.membership;
 
 import io.tierlog.common.PartitionId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.GroupState;
@@ -28,6 +29,9 @@ public interface Membership {
 
     /** Throws unless the member may commit offsets of {@code partitionIds}. */
     void validateCommit(OffsetCommitRequestData request, List<PartitionId> partitionIds);
+
+    /** See {@link MemberIndex#getCommitConnections}. */
+    Map<String, Long> getCommitConnections();
 
     DescribeGroupsResponseData.DescribedGroup describeMembers();
 

@@ -21,6 +21,7 @@ final class Group {
     private final OffsetTable offsets = new OffsetTable();
     private Membership membership;
     private long commitTimeMs;
+    private boolean loaded;
 
     Group(String groupId, StateBudget budget, Membership membership) {
         this.groupId = groupId;
@@ -32,6 +33,16 @@ final class Group {
     /** Returns the heap of a group without members and offsets. */
     static long estimateEmptyBytes(String groupId) {
         return OVERHEAD_BYTES + 2L * groupId.length();
+    }
+
+    /** Returns whether the group existed before this coordinator. */
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    void completeLoad() {
+        loaded = true;
+        membership.resumeMembers();
     }
 
     Membership getMembership() {

@@ -84,7 +84,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
 
     public void resumeGroups() {
         removeOffsetsOfDeletedTopics();
-        groups.values().forEach(group -> group.getMembership().resumeMembers());
+        groups.values().forEach(Group::completeLoad);
     }
 
     /**

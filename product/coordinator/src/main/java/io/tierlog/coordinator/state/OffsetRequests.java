@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class OffsetRequests {
     private final GroupTable table;
     private final StagedOffsets stagedOffsets;
+    private final CommitConnections connections;
     private final GroupConfig config;
     private final StateBudget budget;
     private final Supplier<MetadataImage> imageSupplier;
@@ -47,22 +48,23 @@ public final class OffsetRequests {
     public OffsetRequests(
             GroupTable table,
             StagedOffsets stagedOffsets,
+            CommitConnections connections,
             GroupConfig config,
             StateBudget budget,
             Supplier<MetadataImage> imageSupplier,
             Consumer<GroupRecord> recordWriter) {
         this.table = table;
         this.stagedOffsets = stagedOffsets;
+        this.connections = connections;
         this.config = config;
         this.budget = budget;
         this.imageSupplier = imageSupplier;
         this.recordWriter = recordWriter;
     }
 
-    /** Commits the offsets at once or, with a {@code producer}, stages them for its open transaction. */
-    public OffsetCommitResponseData commitOffsets(
-            OffsetCommitRequestData request, @Nullable ProducerIdentity producer) {
-
+    /** Commits the offsets at once or, if {@code sender} has a producer, stages them for its open transaction. */
+    public OffsetCommitResponseData commitOffsets(OffsetCommitRequestData request, CommitSender sender) {
+        ProducerIdentity producer = sender.producer();
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<CommittedOffset> offsets = new ArrayList<>();
         for (var requestTopic : request.topics()) {
@@ -100,10 +102,12 @@ public final class OffsetRequests {
         if (!offsets.isEmpty() && producer != null) {
             validateTransactionalMember(request, offsets);
             checkCapacity(request, offsets);
+            connections.admitCommit(table.findGroup(request.groupId()), request, sender, offsets);
             stagedOffsets.stageOffsets(request.groupId(), producer, offsets);
         } else if (!offsets.isEmpty()) {
             validateMember(request, offsets);
             checkCapacity(request, offsets);
+            connections.admitCommit(table.findGroup(request.groupId()), request, sender, offsets);
             var record = new GroupRecord.OffsetsCommitted(
                     request.groupId(), imageSupplier.get().clusterTimeMs(), offsets);
             stagedOffsets.cancelOffsets(request.groupId(), offsets.stream().map(CommittedOffset::partitionId));

@@ -40,6 +40,7 @@ public final class TransactionCoordinator {
 
     private final TransactionConfig config;
     private final Clock clock;
+    private final long loadNanos;
     private final TransactionHost host;
     private final StateLog log;
     private final TransactionTable table;
@@ -59,6 +60,7 @@ public final class TransactionCoordinator {
             TransactionMetrics metrics) {
         this.config = config;
         this.clock = environment.clock();
+        this.loadNanos = clock.getMonotonicNanos();
         this.host = host;
         this.log = log;
         this.table = table;
@@ -90,6 +92,7 @@ public final class TransactionCoordinator {
                         log.getPartitionId());
                 decideTransaction(id, false, id.producer);
             } else if (id.isOpen()) {
+                id.connection.setConnection(loadNanos);
                 long elapsedMs = host.getImage().clusterTimeMs() - id.changeTimeMs - CLUSTER_TIME_LAG_MS;
                 setDeadline(id, id.timeoutMs - Math.clamp(elapsedMs, 0, id.timeoutMs));
             }
@@ -112,7 +115,8 @@ public final class TransactionCoordinator {
      *
      * @param expected the identity of a producer that only needs a new epoch, or {@link ProducerIdentity#NONE}
      */
-    public CompletableFuture<ProducerIdentity> initProducer(String name, int timeoutMs, ProducerIdentity expected) {
+    public CompletableFuture<ProducerIdentity> initProducer(
+            String name, int timeoutMs, ProducerIdentity expected, long connectionNanos) {
         if (timeoutMs <= 0 || timeoutMs > config.maxTimeout().toMillis()) {
             throw new RequestException(
                     Errors.INVALID_TRANSACTION_TIMEOUT,
@@ -122,10 +126,23 @@ public final class TransactionCoordinator {
         CompletableFuture<Void> allocation =
                 table.findId(name) == null ? producerIds.awaitId() : CompletableFuture.completedFuture(null);
         return allocation.thenCompose(_ -> {
+            TransactionalId known = table.findId(name);
+            if (known != null) {
+                known.connection.admitRequest(name, connectionNanos);
+            }
             TransactionalId id = replaceProducer(name, timeoutMs, expected);
+            id.connection.setConnection(connectionNanos);
             ProducerIdentity producer = id.producer;
             return awaitMarkers(id, () -> !id.hasPendingDecision(), () -> CompletableFuture.completedFuture(producer));
         });
+    }
+
+    /** Applies {@link ProducerConnection#admitRequest} to a request of the current producer. Its epoch identifies any other. */
+    public void admitConnection(String name, ProducerIdentity producer, long connectionNanos) {
+        TransactionalId id = table.findId(name);
+        if (id != null && id.producer.equals(producer)) {
+            id.connection.admitRequest(name, connectionNanos);
+        }
     }
 
     /** Adds participants to the transaction of {@code producer}, which begins if none is open, and returns its number. */

@@ -26,6 +26,7 @@ final class TransactionalId {
     }
 
     final String name;
+    final ProducerConnection connection = new ProducerConnection();
     ProducerIdentity producer = ProducerIdentity.NONE;
 
     /** The identity that may obtain {@link #producer} by repeating its request, because no other instance has replaced it. */

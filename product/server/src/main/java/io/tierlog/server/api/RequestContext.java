@@ -14,12 +14,19 @@ import org.jspecify.annotations.Nullable;
  * The origin of one request. The handler runs on {@code loop}.
  *
  * @param clientConnection used only on its shard; null for a group request that a reader has forwarded
+ * @param connectionNanos when the client's connection was accepted, here or by a reader, on this node's monotonic clock
  */
 public record RequestContext(
         RequestHeader header,
         @Nullable ClientConnection clientConnection,
         @Nullable Permissions grantedPermissions,
-        EventLoop loop) {
+        EventLoop loop,
+        long connectionNanos) {
+    public RequestContext(
+            RequestHeader header, ClientConnection connection, @Nullable Permissions permissions, EventLoop loop) {
+        this(header, connection, permissions, loop, connection.getAcceptNanos());
+    }
+
     public ClientConnection connection() {
         return Objects.requireNonNull(clientConnection);
     }

@@ -18,9 +18,10 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * A group request that a reader has received from an authenticated client, on its way to the coordinator's replication port.
  * The response frame is {@code requestId} and the body of the Kafka response, which is empty if the broker has none.
  *
+ * @param connectionOffsetNanos when the reader accepted the client's connection, relative to the start of its connection to the broker
  * @param request the Kafka request with its header
  */
-public record ForwardedRequest(long requestId, Requester requester, ByteBuffer request) {
+public record ForwardedRequest(long requestId, long connectionOffsetNanos, Requester requester, ByteBuffer request) {
     /** The request types that readers forward. */
     public static final Set<ApiKeys> API_KEYS = Collections.unmodifiableSet(EnumSet.of(
             ApiKeys.JOIN_GROUP,
@@ -33,7 +34,7 @@ public record ForwardedRequest(long requestId, Requester requester, ByteBuffer r
             ApiKeys.DESCRIBE_GROUPS,
             ApiKeys.CONSUMER_GROUP_DESCRIBE));
 
-    private static final byte VERSION = 1;
+    private static final byte VERSION = 2;
 
     /** Returns the index of the service on the replication port of {@code broker}: the second extra one. */
     static int getServiceIndex(BrokerRegistration broker) {
@@ -48,6 +49,7 @@ public record ForwardedRequest(long requestId, Requester requester, ByteBuffer r
             }
             return new ForwardedRequest(
                     input.readLong(),
+                    input.readLong(),
                     new Requester(input.readUTF(), input.readUTF()),
                     ByteBuffer.wrap(input.readAllBytes()));
         }
@@ -57,6 +59,7 @@ public record ForwardedRequest(long requestId, Requester requester, ByteBuffer r
         try (ByteBufOutputStream output = new ByteBufOutputStream(Unpooled.buffer())) {
             output.writeByte(VERSION);
             output.writeLong(requestId);
+            output.writeLong(connectionOffsetNanos);
             output.writeUTF(requester.principal());
             output.writeUTF(requester.address());
             return output.buffer().writeBytes(request.duplicate());

@@ -45,6 +45,9 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
     /** For every request but those that wait for a rebalance. */
     private static final long RESPONSE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** Within this time, the clocks of two nodes drift apart by less than a client's reconnect backoff. */
+    private static final long CLOCK_ALIGNMENT_NANOS = Duration.ofMinutes(5).toNanos();
+
     private static final int MAX_PENDING_BYTES = 32 << 20;
 
     /** The heap of a pending request, which also bounds their number. */
@@ -70,11 +73,15 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
     @Override
     public CompletableFuture<ApiMessage> handleRequest(RequestContext context, AbstractRequest request) {
         BrokerRegistration coordinator = OffsetsTopic.findCoordinator(metadata.getImage(), getFirstGroupId(request));
+        BrokerLink link = links.computeIfAbsent(coordinator.brokerId(), _ -> new BrokerLink(coordinator));
         long requestId = nextRequestId++;
         ByteBuf frame;
         try {
             frame = new ForwardedRequest(
-                            requestId, context.getRequester(), request.serializeWithHeader(context.header()))
+                            requestId,
+                            context.connectionNanos() - link.startNanos,
+                            context.getRequester(),
+                            request.serializeWithHeader(context.header()))
                     .encodeFrame();
         } catch (IOException e) {
             throw new RequestException(Errors.INVALID_REQUEST, "The request cannot be forwarded: " + e.getMessage());
@@ -90,10 +97,15 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
                     "The forwarded requests would exceed maxPendingBytes=" + MAX_PENDING_BYTES);
         }
         pendingBytes += pending.sizeBytes();
-        BrokerLink link = links.computeIfAbsent(coordinator.brokerId(), _ -> new BrokerLink(coordinator));
         link.pendingRequests.put(requestId, pending);
         link.connection.send(frame);
-        return pending.response();
+        return pending.response().whenComplete((_, failure) -> {
+            if (failure != null && pending.apiKey() == ApiKeys.OFFSET_COMMIT) {
+                // The commit may still arrive. The coordinator orders it before the next one only if that has a newer
+                // connection.
+                context.connection().closeChannel();
+            }
+        });
     }
 
     /** The groups of another coordinator get NOT_COORDINATOR, and the client requests them again. */
@@ -120,6 +132,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
         private final BrokerRegistration broker;
         private final Connection connection;
         private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+        private final long startNanos = clock.getMonotonicNanos();
         private Timer timer;
 
         BrokerLink(BrokerRegistration broker) {
@@ -143,6 +156,10 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
                 pending.response().complete(new EncodedResponse(pending.apiKey(), ByteBufUtil.getBytes(frame)));
             } else {
                 failRequest(pending);
+                if (clock.getMonotonicNanos() - startNanos > CLOCK_ALIGNMENT_NANOS) {
+                    // The broker may have refused a commit because drift makes even a new connection appear old.
+                    onClosed();
+                }
             }
         }
 

@@ -2,10 +2,12 @@ package io.tierlog.server.group;
 
 import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Futures;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.coordinator.TransactionService;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionalWrite;
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.coordinator.state.OffsetRequests;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
@@ -36,6 +38,7 @@ import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Answers OffsetCommit, OffsetFetch and OffsetDelete. */
 public final class OffsetHandlers {
@@ -54,7 +57,20 @@ public final class OffsetHandlers {
             RequestContext context, OffsetCommitRequest request) {
         OffsetCommitRequestData data = request.data();
         GroupCoordinator coordinator = access.accessGroup(context, data.groupId(), AclOperation.READ);
-        return commitAllowedTopics(context, data, coordinator::commitOffsets);
+        CommitSender sender = new CommitSender(context.header().clientId(), null, context.connectionNanos());
+        return commitAllowedTopics(context, data, allowed -> coordinator.commitOffsets(allowed, sender))
+                .whenComplete((_, failure) -> {
+                    if (context.clientConnection() != null && requiresNewConnection(failure)) {
+                        context.connection().closeChannel();
+                    }
+                });
+    }
+
+    /** Returns whether an OffsetCommit failed because it may have been delayed, so that its client must connect again. */
+    public static boolean requiresNewConnection(@Nullable Throwable failure) {
+        return failure != null
+                && Futures.unwrapCause(failure) instanceof RequestException refusal
+                && refusal.getError() == Errors.NETWORK_EXCEPTION;
     }
 
     /** Answers TxnOffsetCommit. */
@@ -70,7 +86,7 @@ public final class OffsetHandlers {
         return commitAllowedTopics(
                         context,
                         TransactionalCommits.convertRequest(data),
-                        allowed -> transactions.stageOffsets(write, producer, allowed))
+                        allowed -> transactions.stageOffsets(write, producer, allowed, context.connectionNanos()))
                 .thenApply(TransactionalCommits::convertResponse)
                 .exceptionally(failure -> {
                     throw TransactionalCommits.translateRefusal(Failures.convertToRefusal(failure));

@@ -49,6 +49,7 @@ public final class ClientConnection {
     private final ConnectionMemory memory;
     private final ConnectionProgress progress;
     private final boolean external;
+    private final long acceptNanos;
     private final ShardAffinity affinity = new ShardAffinity();
     private final WriteFrequency writeFrequency = new WriteFrequency();
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
@@ -68,6 +69,7 @@ public final class ClientConnection {
 
     ClientConnection(Channel channel, InetSocketAddress remoteAddress, boolean external, ListenerShard shard) {
         this.external = external;
+        this.acceptNanos = shard.getClock().getMonotonicNanos();
         this.channel = channel;
         this.remoteAddress = remoteAddress;
         this.shard = shard;
@@ -95,6 +97,10 @@ public final class ClientConnection {
     /** Returns whether the client connected to {@code external.listen.address}. */
     public boolean isExternal() {
         return external;
+    }
+
+    public long getAcceptNanos() {
+        return acceptNanos;
     }
 
     public ClientSession getSession() {
@@ -169,6 +175,11 @@ public final class ClientConnection {
     public void close() {
         discardInput();
         markClosed();
+        channel.close();
+    }
+
+    /** Like {@link #close}, for any thread. The caller's request must not have completed. */
+    public void closeChannel() {
         channel.close();
     }
 

@@ -57,7 +57,11 @@ public final class TransactionHandlers {
         context.getPermissions().requireTransactionalId(data.transactionalId(), AclOperation.WRITE);
         ProducerIdentity expected = new ProducerIdentity(data.producerId(), data.producerEpoch());
         return translateFencing(
-                        transactions.initProducer(data.transactionalId(), data.transactionTimeoutMs(), expected),
+                        transactions.initProducer(
+                                data.transactionalId(),
+                                data.transactionTimeoutMs(),
+                                expected,
+                                context.connectionNanos()),
                         request.version() >= FIRST_FENCED_INIT_VERSION)
                 .thenApply(producer -> new InitProducerIdResponseData()
                         .setProducerId(producer.producerId())
@@ -99,7 +103,8 @@ public final class TransactionHandlers {
                                 data.transactionalId(),
                                 new ProducerIdentity(data.producerId(), data.producerEpoch()),
                                 data.committed(),
-                                request.version() >= FIRST_EPOCH_BUMP_VERSION),
+                                request.version() >= FIRST_EPOCH_BUMP_VERSION,
+                                context.connectionNanos()),
                         request.version() >= FIRST_FENCED_VERSION)
                 .thenApply(next -> new EndTxnResponseData()
                         .setProducerId(next.producerId())
@@ -155,7 +160,7 @@ public final class TransactionHandlers {
     private CompletableFuture<Long> addParticipants(
             RequestContext context, String transactionalId, ProducerIdentity producer, List<PartitionId> partitionIds) {
         return translateFencing(
-                transactions.addParticipants(transactionalId, producer, partitionIds),
+                transactions.addParticipants(transactionalId, producer, partitionIds, context.connectionNanos()),
                 context.getVersion() >= FIRST_FENCED_VERSION);
     }
 

@@ -2,9 +2,11 @@ package io.tierlog.simulation.client;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.check.SurvivalCheck;
 import io.tierlog.simulation.cluster.ClientConnection;
+import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -103,8 +105,14 @@ public final class SimulatedCommitter {
                         .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
                                 .setCommittedOffset(offset)
                                 .setCommittedMetadata("m".repeat(metadataLength))))));
+        SimulatedBroker broker = cluster.getBroker(connection.getBrokerId());
+        long sendNanos = cluster.getSimulation().getNowNanos();
         return connection
-                .callBroker(service -> coordinator.commitOffsets(request), TIMEOUT)
+                .callBroker(
+                        _ -> coordinator.commitOffsets(
+                                request,
+                                new CommitSender("committer", null, broker.convertToMonotonicNanos(sendNanos))),
+                        TIMEOUT)
                 .thenAccept(response -> {
                     if (response.topics().getFirst().partitions().getFirst().errorCode() == Errors.NONE.code()) {
                         unansweredOffsets.remove(offset);

@@ -9,6 +9,7 @@ import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.cluster.ClientConnection;
+import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -68,8 +69,9 @@ public final class TransactionalClient {
     }
 
     public CompletableFuture<Void> initProducer(int timeoutMs) {
-        return callCoordinator(coordinator ->
-                        coordinator.getTransactions().initProducer(getName(), timeoutMs, ProducerIdentity.NONE))
+        return callCoordinator((coordinator, connectionNanos) -> coordinator
+                        .getTransactions()
+                        .initProducer(getName(), timeoutMs, ProducerIdentity.NONE, connectionNanos))
                 .thenAccept(this::setProducer);
     }
 
@@ -103,8 +105,8 @@ public final class TransactionalClient {
                         .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
                                 .setCommittedOffset(transaction.id)))));
         return addParticipant(offsetsPartition)
-                .thenCompose(_ -> callCoordinator(
-                        coordinator -> coordinator.getTransactions().stageOffsets(write, sender, request)))
+                .thenCompose(_ -> callCoordinator((coordinator, connectionNanos) ->
+                        coordinator.getTransactions().stageOffsets(write, sender, request, connectionNanos)))
                 .thenAccept(response -> transaction.hasOffset =
                         response.topics().getFirst().partitions().getFirst().errorCode() == Errors.NONE.code());
     }
@@ -112,9 +114,9 @@ public final class TransactionalClient {
     public CompletableFuture<Void> endTransaction(TransactionHistory.Transaction transaction, boolean commit) {
         ProducerIdentity sender = producer;
         transaction.commitRequested = commit;
-        return callCoordinator(coordinator -> coordinator
+        return callCoordinator((coordinator, connectionNanos) -> coordinator
                         .getTransactions()
-                        .endTransaction(getName(), sender, commit, write.addsParticipant()))
+                        .endTransaction(getName(), sender, commit, write.addsParticipant(), connectionNanos))
                 .thenAccept(next -> {
                     transaction.commitAcknowledged = commit;
                     setProducer(next);
@@ -128,7 +130,7 @@ public final class TransactionalClient {
                 .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopics()
                         .setName(TransactionWorkload.TOPIC_NAME)
                         .setPartitionIndexes(List.of(0))));
-        return callCoordinator(coordinator -> coordinator
+        return callCoordinator((coordinator, _) -> coordinator
                 .fetchOffsets(request, true)
                 .thenApply(response -> {
                     var partition = response.topics().getFirst().partitions().getFirst();
@@ -150,8 +152,9 @@ public final class TransactionalClient {
         ProducerIdentity sender = producer;
         return write.addsParticipant()
                 ? CompletableFuture.completedFuture(null)
-                : callCoordinator(coordinator ->
-                        coordinator.getTransactions().addParticipants(getName(), sender, List.of(partitionId)));
+                : callCoordinator((coordinator, connectionNanos) -> coordinator
+                        .getTransactions()
+                        .addParticipants(getName(), sender, List.of(partitionId), connectionNanos));
     }
 
     private Supplier<CompletableFuture<Long>> prepareAppend(
@@ -180,13 +183,14 @@ public final class TransactionalClient {
         });
     }
 
-    private <T> CompletableFuture<T> callCoordinator(Function<GroupCoordinator, CompletableFuture<T>> request) {
+    /** Each attempt has its own connection, whose accept time is the second argument of {@code request}. */
+    private <T> CompletableFuture<T> callCoordinator(BiFunction<GroupCoordinator, Long, CompletableFuture<T>> request) {
         return repeatCall(() -> {
             ClientConnection connection = cluster.connectToLeader(offsetsPartition);
+            SimulatedBroker broker = cluster.getBroker(connection.getBrokerId());
+            long sendNanos = simulation.getNowNanos();
             return connection.callBroker(
-                    _ -> request.apply(
-                            cluster.getBroker(connection.getBrokerId()).getCoordinator()),
-                    TIMEOUT);
+                    _ -> request.apply(broker.getCoordinator(), broker.convertToMonotonicNanos(sendNanos)), TIMEOUT);
         });
     }
 

@@ -49,6 +49,11 @@ public final class SimulatedBroker {
         return brokerId;
     }
 
+    /** Converts a time of the simulation to the monotonic clock of the running process. */
+    public long convertToMonotonicNanos(long simulationNanos) {
+        return node.getEnvironment().clock().getMonotonicNanos() - (simulation.getNowNanos() - simulationNanos);
+    }
+
     public SimulatedNode getNode() {
         return node;
     }

@@ -1,0 +1,50 @@
+package io.tierlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** Delayed requests that reach a coordinator which has no record of their sender's newer connection. */
+class ConnectionOrderTest {
+    private final FakeBroker broker = new FakeBroker(1, CoordinatorConfig.createDefault(Duration.ofDays(400), 1 << 20));
+    private final long oldConnectionNanos = broker.openConnection();
+
+    @Test
+    void refusesCommitOfConnectionThatPrecedesLoad() {
+        broker.await(broker.commitOffset("billing", 20));
+        broker.failOver();
+        broker.fixedConnectionNanos = oldConnectionNanos;
+        assertThat(broker.awaitRefusal(broker.commitOffset("billing", 10))).isEqualTo(Errors.NETWORK_EXCEPTION);
+        broker.await(broker.commitOffset("new-group", 1));
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(20);
+    }
+
+    @Test
+    void refusesCommitAfterEvictionOfNewerConnectionButServesActiveOne() {
+        broker.runFor(1);
+        broker.await(broker.commitOffset("billing", 20));
+        for (int index = 0; index < 100; index++) {
+            broker.fixedConnectionNanos = null;
+            broker.await(broker.commitOffset("short-lived", index));
+            broker.fixedConnectionNanos = oldConnectionNanos;
+            broker.await(broker.commitOffset("active", index));
+        }
+        assertThat(broker.awaitRefusal(broker.commitOffset("billing", 10))).isEqualTo(Errors.NETWORK_EXCEPTION);
+    }
+
+    @Test
+    void acceptsOnlyRetriedEndOnConnectionThatPrecedesLoad() {
+        FakeProducer producer = new FakeProducer(broker, "writer").stageOffset("billing", 5);
+        broker.failOver();
+        producer.usesKip890 = false;
+        broker.fixedConnectionNanos = oldConnectionNanos;
+        assertThat(broker.awaitRefusal(producer.sendEnd(false))).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+        broker.fixedConnectionNanos = oldConnectionNanos + 1;
+        assertThat(broker.awaitRefusal(producer.sendEnd(true))).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+        producer.endTransaction(true);
+        broker.runFor(1000);
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(5);
+    }
+}

@@ -1,0 +1,198 @@
+package io.tierlog.systemtests.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A request arrives on a connection after its client has repeated it on a newer one, and has sent further requests. */
+class DelayedRequestTest {
+    private static final String TOPIC = "scans";
+
+    @RegisterExtension
+    static final TestCluster CLUSTER =
+            new TestCluster().setControllerCount(1).setBrokerCount(1).setReaderCount(1);
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        TestClients clients = CLUSTER.start();
+        clients.getAdmin()
+                .createTopics(List.of(new NewTopic(TOPIC, 2, (short) 1)))
+                .all()
+                .get();
+        CLUSTER.createReaderClients()
+                .getAdmin()
+                .listConsumerGroupOffsets("first")
+                .all()
+                .get();
+        // This succeeds only when every coordinator is loaded.
+        clients.getAdmin().listGroups().all().get();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BROKER,false", "BROKER,true", "READER,false", "READER,true"})
+    void keepsLaterOffsetCommit(NodeName.Kind nodeKind, boolean isMember) throws Exception {
+        String groupId = nodeKind + "-" + isMember;
+        try (RawConnection abandoned = openConnection(nodeKind)) {
+            int epoch = isMember ? joinGroup(abandoned, groupId) : -1;
+            assertThat(commitOffset(abandoned, groupId, epoch, 0, 5)).isEqualTo(Errors.NONE);
+            try (RawConnection current = openConnection(nodeKind)) {
+                assertThat(commitOffset(current, groupId, epoch, 0, 20)).isEqualTo(Errors.NONE);
+                assertThatThrownBy(() -> commitOffset(abandoned, groupId, epoch, 0, 10))
+                        .isInstanceOf(EOFException.class);
+                assertThat(fetchStableOffset(groupId)).isEqualTo(20);
+                assertThat(commitOffset(current, groupId, epoch, 0, 30)).isEqualTo(Errors.NONE);
+            }
+        }
+    }
+
+    @Test
+    void acceptsCommitsOfDifferentPartitionsFromClientsWithEqualIds() throws Exception {
+        try (RawConnection first = openConnection(NodeName.Kind.BROKER);
+                RawConnection second = openConnection(NodeName.Kind.BROKER)) {
+            assertThat(commitOffset(second, "assigned", -1, 1, 20)).isEqualTo(Errors.NONE);
+            assertThat(commitOffset(first, "assigned", -1, 0, 10)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void keepsRequestsOfEarlierTransactionOutOfCurrentOne() throws Exception {
+        try (RawConnection delayedEnd = openConnection(NodeName.Kind.BROKER);
+                RawConnection delayedOffset = openConnection(NodeName.Kind.BROKER);
+                RawConnection delayedInit = openConnection(NodeName.Kind.BROKER);
+                RawConnection current = openConnection(NodeName.Kind.BROKER)) {
+            var init =
+                    new InitProducerIdRequestData().setTransactionalId("writer").setTransactionTimeoutMs(600_000);
+            InitProducerIdResponseData producer = current.call(init, 4);
+            beginTransaction(current, producer, 10);
+            assertThat(endTransaction(current, producer, false)).isEqualTo(Errors.NONE);
+            beginTransaction(current, producer, 20);
+
+            assertThat(List.of(
+                            stageOffset(delayedOffset, producer, 10),
+                            endTransaction(delayedEnd, producer, false),
+                            Errors.forCode(delayedInit
+                                    .<InitProducerIdResponseData>call(init, 4)
+                                    .errorCode())))
+                    .containsExactly(
+                            Errors.COORDINATOR_LOAD_IN_PROGRESS,
+                            Errors.CONCURRENT_TRANSACTIONS,
+                            Errors.CONCURRENT_TRANSACTIONS);
+            assertThat(endTransaction(current, producer, true)).isEqualTo(Errors.NONE);
+            assertThat(fetchStableOffset("billing")).isEqualTo(20);
+        }
+    }
+
+    private static RawConnection openConnection(NodeName.Kind nodeKind) throws IOException {
+        return new RawConnection(CLUSTER.getLayout().getAddress(CLUSTER.listNodes(nodeKind)[0]));
+    }
+
+    private static int joinGroup(RawConnection connection, String groupId) throws IOException {
+        ConsumerGroupHeartbeatResponseData response = connection.call(
+                new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId(groupId)
+                        .setMemberId("member")
+                        .setRebalanceTimeoutMs(300_000)
+                        .setSubscribedTopicNames(List.of(TOPIC)),
+                1);
+        assertThat(response.memberEpoch()).isPositive();
+        return response.memberEpoch();
+    }
+
+    private static Errors commitOffset(
+            RawConnection connection, String groupId, int epoch, int partitionIndex, long offset) throws IOException {
+        var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                .setName(TOPIC)
+                .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                        .setPartitionIndex(partitionIndex)
+                        .setCommittedOffset(offset)));
+        OffsetCommitResponseData response = connection.call(
+                new OffsetCommitRequestData()
+                        .setGroupId(groupId)
+                        .setMemberId(epoch < 0 ? "" : "member")
+                        .setGenerationIdOrMemberEpoch(epoch)
+                        .setTopics(List.of(topic)),
+                9);
+        return Errors.forCode(
+                response.topics().getFirst().partitions().getFirst().errorCode());
+    }
+
+    private static void beginTransaction(RawConnection connection, InitProducerIdResponseData producer, long offset)
+            throws Exception {
+        var request = new AddOffsetsToTxnRequestData()
+                .setTransactionalId("writer")
+                .setProducerId(producer.producerId())
+                .setProducerEpoch(producer.producerEpoch())
+                .setGroupId("billing");
+        Conditions.waitUntil(
+                "the transaction begins",
+                () -> connection.<AddOffsetsToTxnResponseData>call(request, 3).errorCode() == 0);
+        assertThat(stageOffset(connection, producer, offset)).isEqualTo(Errors.NONE);
+    }
+
+    private static Errors stageOffset(RawConnection connection, InitProducerIdResponseData producer, long offset)
+            throws IOException {
+        var topic = new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+                .setName(TOPIC)
+                .setPartitions(List.of(
+                        new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition().setCommittedOffset(offset)));
+        TxnOffsetCommitResponseData response = connection.call(
+                new TxnOffsetCommitRequestData()
+                        .setTransactionalId("writer")
+                        .setProducerId(producer.producerId())
+                        .setProducerEpoch(producer.producerEpoch())
+                        .setGroupId("billing")
+                        .setTopics(List.of(topic)),
+                3);
+        return Errors.forCode(
+                response.topics().getFirst().partitions().getFirst().errorCode());
+    }
+
+    private static Errors endTransaction(RawConnection connection, InitProducerIdResponseData producer, boolean commit)
+            throws IOException {
+        EndTxnResponseData response = connection.call(
+                new EndTxnRequestData()
+                        .setTransactionalId("writer")
+                        .setProducerId(producer.producerId())
+                        .setProducerEpoch(producer.producerEpoch())
+                        .setCommitted(commit),
+                3);
+        return Errors.forCode(response.errorCode());
+    }
+
+    /** The consumer waits for the markers of staged offsets. */
+    private static long fetchStableOffset(String groupId) throws Exception {
+        TopicPartition partition = new TopicPartition(TOPIC, 0);
+        try (var consumer = CLUSTER.getClients().createConsumer(Map.of("group.id", groupId))) {
+            return consumer.committed(Set.of(partition)).get(partition).offset();
+        }
+    }
+}
