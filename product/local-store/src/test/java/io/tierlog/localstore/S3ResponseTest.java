@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tierlog.common.Metrics;
 import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
+import io.tierlog.objectstore.ObjectStore.ObjectSummary;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
 import io.tierlog.objectstore.s3.S3Config;
@@ -35,6 +36,7 @@ class S3ResponseTest {
 
     private final Queue<Response> responses = new ConcurrentLinkedQueue<>();
     private final List<String> requestUris = new CopyOnWriteArrayList<>();
+    private volatile boolean sendsEntityTag = true;
     private HttpServer server;
     private S3ObjectStore store;
 
@@ -47,7 +49,7 @@ class S3ResponseTest {
                 requestUris.add(exchange.getRequestURI().toString());
                 Response response = responses.remove();
                 byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
-                if (exchange.getRequestMethod().equals("PUT")) {
+                if (exchange.getRequestMethod().equals("PUT") && sendsEntityTag) {
                     exchange.getResponseHeaders().add("ETag", "tag");
                 }
                 exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
@@ -73,6 +75,31 @@ class S3ResponseTest {
         assertFailure(200, "", () -> store.completeMultipartUpload(UPLOAD, List.of()), Reason.UNAVAILABLE);
         responses.add(new Response(200, ""));
         assertThat(store.deleteObjects(List.of("key")).join()).containsExactly("key");
+    }
+
+    @Test
+    void failsAPutWhoseResponseHasNoEntityTag() {
+        sendsEntityTag = false;
+        for (String body : List.of("", "<Error><Code>InternalError</Code></Error>")) {
+            assertFailure(200, body, () -> store.putObject("key", ByteBuffer.allocate(1)), Reason.UNAVAILABLE);
+            assertFailure(200, body, () -> store.putObjectIfAbsent("key", ByteBuffer.allocate(1)), Reason.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void skipsEmptyTruncatedPages() {
+        String emptyPage =
+                "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>";
+        responses.add(new Response(200, emptyPage));
+        responses.add(
+                new Response(
+                        200,
+                        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>key</Key><Size>7</Size></Contents></ListBucketResult>"));
+        assertThat(store.listObjects("key", null).join().objects()).containsExactly(new ObjectSummary("key", 7));
+        assertThat(requestUris.getLast()).contains("continuation-token=next");
+
+        assertFailure(200, emptyPage, () -> store.listObjects("key", "next"), Reason.UNAVAILABLE);
+        assertThat(requestUris).hasSize(3);
     }
 
     @Test

@@ -26,7 +26,7 @@ public interface ObjectStore extends AutoCloseable {
     /** One listed object. */
     record ObjectSummary(String key, long sizeBytes) {}
 
-    /** Objects in key order; {@code continuationToken} is null on the last page. */
+    /** Objects in key order; {@code continuationToken} is null on the last page, and no other page is empty. */
     record ObjectPage(List<ObjectSummary> objects, @Nullable String continuationToken) {}
 
     CompletableFuture<Void> putObject(String key, ByteBuffer content);

@@ -20,9 +20,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -213,17 +215,11 @@ public final class S3ObjectStore implements ObjectStore {
     public CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken) {
         Duration callTimeout = config.computeTimeout(UNKNOWN_BODY_BYTES);
         return executor.submitCall("ListObjectsV2", prefix, callTimeout, (client, timeout) -> {
-            ListObjectsV2Response response = client.listObjectsV2(request -> request.bucket(bucket)
-                    .prefix(prefix)
-                    .continuationToken(continuationToken)
-                    .overrideConfiguration(timeout));
-            // A response with an empty body must not be taken for an empty bucket.
-            boolean truncated = requireField(response.isTruncated(), "IsTruncated");
-            return new ObjectPage(
-                    response.contents().stream()
-                            .map(object -> new ObjectSummary(object.key(), object.size()))
-                            .toList(),
-                    truncated ? requireField(response.nextContinuationToken(), "NextContinuationToken") : null);
+            ObjectPage page = listPage(client, timeout, prefix, continuationToken);
+            while (page.objects().isEmpty() && page.continuationToken() != null) {
+                page = listPage(client, timeout, prefix, page.continuationToken());
+            }
+            return page;
         });
     }
 
@@ -261,6 +257,27 @@ public final class S3ObjectStore implements ObjectStore {
         executor.close();
     }
 
+    private ObjectPage listPage(
+            S3Client client, AwsRequestOverrideConfiguration timeout, String prefix, @Nullable String continuationToken)
+            throws IOException {
+        ListObjectsV2Response response = client.listObjectsV2(request -> request.bucket(bucket)
+                .prefix(prefix)
+                .continuationToken(continuationToken)
+                .overrideConfiguration(timeout));
+        // A response with an empty body must not be taken for an empty bucket.
+        String nextToken = requireField(response.isTruncated(), "IsTruncated")
+                ? requireField(response.nextContinuationToken(), "NextContinuationToken")
+                : null;
+        if (nextToken != null && nextToken.equals(continuationToken)) {
+            throw new IOException("The response repeats continuationToken=" + continuationToken);
+        }
+        return new ObjectPage(
+                response.contents().stream()
+                        .map(object -> new ObjectSummary(object.key(), object.size()))
+                        .toList(),
+                nextToken);
+    }
+
     private CompletableFuture<List<MultipartUpload>> listUploadPages(@Nullable String prefix) {
         return executor.submitCall(
                 "ListMultipartUploads", prefix == null ? "" : prefix, config.baseTimeout(), (client, timeout) -> {
@@ -288,7 +305,7 @@ public final class S3ObjectStore implements ObjectStore {
                     ? timeout
                     : timeout.toBuilder().putHeader("Connection", "close").build();
             try {
-                client.putObject(
+                var response = client.putObject(
                         request -> request.bucket(bucket)
                                 .key(key)
                                 .ifNoneMatch(ifNoneMatch)
@@ -296,6 +313,8 @@ public final class S3ObjectStore implements ObjectStore {
                                 .checksumCRC32C(encodeChecksum(Checksums.computeCrc32c(body.duplicate())))
                                 .overrideConfiguration(override),
                         createRequestBody(body));
+                // The SDK reads no error from the body of a PUT response with status 200.
+                requireField(response.eTag(), "ETag");
             } catch (S3Exception failure) {
                 if (ifNoneMatch != null && failure.statusCode() == 412) {
                     return false;
