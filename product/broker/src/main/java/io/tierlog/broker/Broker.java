@@ -16,10 +16,10 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TopicChange;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.replication.ShardReplication;
-import io.tierlog.replication.copies.RetainedCopies;
 import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.storage.LocalStorage;
 import io.tierlog.storage.LogStore;
+import io.tierlog.storage.RetainedCopies;
 import io.tierlog.storage.directory.DiskStorage;
 import io.tierlog.tiering.BrokerTiering;
 import io.tierlog.tiering.ShardTiering;
@@ -95,10 +95,7 @@ public final class Broker {
                 new BrokerTiering(config.brokerId(), environment, config.tiering(), bucket, metadataClient, storage);
         this.comparisonWorker = environment.threads().createWorker("retry-comparison", 1, Threads.Priority.BACKGROUND);
         this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
-        this.retainedCopies = new RetainedCopies(
-                environment.disk(),
-                environment.threads().createWorker("retained-copies", 1, Threads.Priority.BACKGROUND),
-                config.dataDirectory());
+        this.retainedCopies = tiering.getRetainedCopies();
         FetchMemory fetchMemory = new FetchMemory(config.fetchBufferBytes(), environment.metrics());
         RangeReader rangeReader = new RangeReader(
                 diskReader, Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes()));

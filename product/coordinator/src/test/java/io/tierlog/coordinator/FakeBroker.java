@@ -387,7 +387,8 @@ final class FakeBroker implements CoordinatorHost {
                 RemoteLog.NO_RESERVATION,
                 List.of(),
                 null,
-                0);
+                0,
+                List.of());
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = new MetadataImage(
                 image.clusterId(),

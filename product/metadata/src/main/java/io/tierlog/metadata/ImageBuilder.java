@@ -148,6 +148,8 @@ final class ImageBuilder {
                 changeRemoteLog(skipped.partitionId(), log -> log.skipUploads(skipped.end()));
             case MetadataRecord.RecordsSuperseded superseded ->
                 changeRemoteLog(superseded.partitionId(), log -> log.supersedeRecords(superseded.supersededOffset()));
+            case MetadataRecord.ObjectChecked check ->
+                changeRemoteLog(check.partitionId(), log -> log.recordCheck(check.offsets(), check.damaged()));
             case MetadataRecord.GapPublished published ->
                 unpublishedGaps = unpublishedGaps.minus(published.partitionId());
             case MetadataRecord.CommittedLogsAdvanced advanced ->

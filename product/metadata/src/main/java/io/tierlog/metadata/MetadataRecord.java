@@ -120,6 +120,9 @@ public sealed interface MetadataRecord {
             PartitionId partitionId, long cleanEndOffset, long expiredEndOffset, boolean hasNewTombstones, long timeMs)
             implements MetadataRecord {}
 
+    /** Adds {@code offsets} to {@link RemoteLog#damagedRanges}, or removes them. */
+    record ObjectChecked(PartitionId partitionId, OffsetRange offsets, boolean damaged) implements MetadataRecord {}
+
     record GapPublished(PartitionId partitionId) implements MetadataRecord {}
 
     /** The latest report of one partition's leader. */

@@ -1,5 +1,6 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.AddedField;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -87,5 +88,10 @@ public record PartitionState(
     /** Returns how many ISR members must remain without a demoted one. A slow broker is no reason to keep a single copy. */
     public int getMinIsrSizeForDemotion() {
         return Math.max(minIsrSize, 2);
+    }
+
+    /** Returns the offsets at whose unreadable tail objects a recovery has stopped, or null. */
+    public @Nullable OffsetRange findUnreadableTail() {
+        return recovery == null ? null : recovery.findBlockingRange();
     }
 }

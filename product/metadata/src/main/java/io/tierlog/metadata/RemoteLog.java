@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param holeEndOffset the end of the last gap below a surviving segment, whose producer state lists the lost batches, or 0
  * @param compaction null until the first compaction
  * @param hiddenRanges the records directly below {@code logStartOffset} that an undelete can make visible, in offset order
+ * @param damagedRanges the offsets whose object or page the latest check found missing or corrupt; see {@link DamagedRanges}
  */
 public record RemoteLog(
         long logStartOffset,
@@ -39,7 +40,8 @@ public record RemoteLog(
         @AddedField long reservedEndOffset,
         @AddedField List<HiddenRange> hiddenRanges,
         @AddedField @Nullable CompactionState compaction,
-        @AddedField long holeEndOffset) {
+        @AddedField long holeEndOffset,
+        @AddedField List<OffsetRange> damagedRanges) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 
@@ -70,7 +72,8 @@ public record RemoteLog(
                 NO_RESERVATION,
                 List.of(),
                 null,
-                0);
+                0,
+                List.of());
     }
 
     /** Returns the chain of a new partition, whose leader may assign the offsets below {@code reservedEndOffset}. */
@@ -88,7 +91,8 @@ public record RemoteLog(
                 reservedEndOffset,
                 List.of(),
                 null,
-                0);
+                0,
+                List.of());
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */
@@ -106,6 +110,12 @@ public record RemoteLog(
     /** Returns the offset below which no replica needs the records, because they are removed or superseded. */
     public long getObsoleteEndOffset() {
         return Math.max(getRetainedStartOffset(), supersededOffset);
+    }
+
+    /** Returns whether a local copy of {@code [rangeStartOffset, rangeEndOffset)} may be the last intact one. */
+    public boolean hasDamage(long rangeStartOffset, long rangeEndOffset) {
+        return damagedRanges.stream()
+                .anyMatch(range -> range.startOffset() < rangeEndOffset && rangeStartOffset < range.endOffset());
     }
 
     public CompactionState getCompaction() {

@@ -33,6 +33,7 @@ final class RemoteLogBuilder {
     private List<HiddenRange> hiddenRanges;
     private long retainedStartOffset;
     private @Nullable CompactionState compaction;
+    private List<OffsetRange> damagedRanges;
 
     RemoteLogBuilder(RemoteLog log, BiConsumer<Target, Reason> deletionSink) {
         this.deletionSink = deletionSink;
@@ -50,6 +51,7 @@ final class RemoteLogBuilder {
         retainedStartOffset = log.getRetainedStartOffset();
         compaction = log.compaction();
         holeEndOffset = log.holeEndOffset();
+        damagedRanges = log.damagedRanges();
     }
 
     RemoteLog buildRemoteLog() {
@@ -66,7 +68,12 @@ final class RemoteLogBuilder {
                 reservedEndOffset,
                 hiddenRanges,
                 compaction,
-                holeEndOffset);
+                holeEndOffset,
+                removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset));
+    }
+
+    void recordCheck(OffsetRange offsets, boolean isDamaged) {
+        damagedRanges = DamagedRanges.updateRanges(damagedRanges, offsets, isDamaged);
     }
 
     void addDetachedSegments(List<RemoteSegment> addedSegments) {

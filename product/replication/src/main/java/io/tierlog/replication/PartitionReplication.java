@@ -1,6 +1,7 @@
 package io.tierlog.replication;
 
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Timer;
@@ -12,17 +13,19 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.replication.copies.LogComparison;
-import io.tierlog.replication.copies.RetainedCopies;
 import io.tierlog.replication.copies.UnassignedLogs;
 import io.tierlog.replication.follower.PartitionFollower;
 import io.tierlog.replication.follower.ShardFollowers;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.replication.leader.ShardLeaders;
 import io.tierlog.replication.protocol.ClusterView;
+import io.tierlog.replication.protocol.RangeReader;
+import io.tierlog.replication.repair.PeerReads;
 import io.tierlog.replication.repair.SegmentRepairer;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.RetainedCopies;
 import io.tierlog.storage.SharedBlock;
 import io.tierlog.storage.producer.ProducerCodec;
 import java.io.IOException;
@@ -80,6 +83,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     private final DiskBudget diskBudget;
     private final ShardLeaders leaders;
     private final ShardFollowers followers;
+    private final PeerReads peerReads;
+    private final RangeReader rangeReader;
     private final RetainedCopies retainedCopies;
     private final UnassignedLogs unassignedLogs;
     private final Runnable closeListener;
@@ -104,6 +109,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             DiskBudget diskBudget,
             ShardLeaders leaders,
             ShardFollowers followers,
+            PeerReads peerReads,
+            RangeReader rangeReader,
             RetainedCopies retainedCopies,
             UnassignedLogs unassignedLogs,
             Runnable closeListener,
@@ -118,6 +125,8 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         this.diskBudget = diskBudget;
         this.leaders = leaders;
         this.followers = followers;
+        this.peerReads = peerReads;
+        this.rangeReader = rangeReader;
         this.retainedCopies = retainedCopies;
         this.unassignedLogs = unassignedLogs;
         this.closeListener = closeListener;
@@ -203,14 +212,18 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         // Only a closed segment can be repaired, and only the leader decides where a segment ends.
         if (role instanceof Role.Leader && !segment.isClosed()) {
             listener.onSegmentCloseRequired();
-        } else if (role instanceof Role.Follower && !segment.isClosed()) {
-            stopRole();
-            discardDamagedSegment(segment.getStartOffset(), getState().leaderEpoch());
-            return;
         }
         if (repairer == null) {
             repairer = new SegmentRepairer(
-                    environment, loop, cluster, log, diskBudget, () -> partition, listener::onSegmentsChanged);
+                    environment,
+                    loop,
+                    cluster,
+                    log,
+                    diskBudget,
+                    () -> partition,
+                    rangeReader,
+                    listener::onSegmentsChanged,
+                    this::replaceOpenSegment);
         }
         repairer.startRepair();
         listener.onSegmentsChanged();
@@ -259,7 +272,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         stopRole();
         awaitLogChange(log.truncate(position), this::startRole, failure -> {
             if (failure instanceof IOException) {
-                discardDamagedSegment(position.endOffset() - 1, leaderEpoch);
+                replaceTruncatedSegment(position.endOffset(), leaderEpoch);
             } else if (failure instanceof IllegalArgumentException) {
                 // The leader named an offset inside a batch. The log is unchanged.
                 LOG.error("Keeping the log of partition={}: {}", log.getPartitionId(), failure.getMessage());
@@ -268,6 +281,43 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                 failFatally(failure);
             }
         });
+    }
+
+    /** The replica follows, and serves its intact batches to repairs, until the leader has an intact copy. */
+    private CompletableFuture<?> replaceOpenSegment(LocalSegment segment) {
+        if (!isFollowing()) {
+            return CompletableFuture.allOf();
+        }
+        Role followerRole = role;
+        return verifyLeaderCopy(segment, segment.getEndOffset()).thenRun(() -> {
+            if (role.equals(followerRole) && !segment.isClosed()) {
+                stopRole();
+                discardDamagedSegment(segment.getStartOffset(), getState().leaderEpoch());
+            }
+        });
+    }
+
+    /** Replaces the segment whose damage prevents its truncation at {@code endOffset}, once the leader has an intact copy. */
+    private void replaceTruncatedSegment(long endOffset, int leaderEpoch) {
+        LocalSegment segment = log.findSegment(endOffset - 1);
+        if (segment == null) {
+            startRole();
+        } else {
+            awaitLogChange(
+                    verifyLeaderCopy(segment, endOffset),
+                    () -> discardDamagedSegment(endOffset - 1, leaderEpoch),
+                    _ -> restartRoleLater());
+        }
+    }
+
+    private CompletableFuture<Void> verifyLeaderCopy(LocalSegment segment, long endOffset) {
+        long startOffset =
+                Math.max(segment.getStartOffset(), partition.remoteLog().endOffset());
+        return peerReads.verifyCopy(
+                getState().leaderId(),
+                log.getPartitionId(),
+                segment.getEpoch(),
+                new OffsetRange(startOffset, endOffset));
     }
 
     /**
@@ -384,11 +434,17 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
 
     /** Returns whether the log may be reset or truncated. Otherwise it copies segments first, and then starts the role again. */
     private boolean retainIrreplaceableSegments() {
+        return retainIrreplaceableSegments(Long.MAX_VALUE);
+    }
+
+    /** Also copies the segments above {@code replayStartOffset}, because the tail objects that replace them may be unreadable. */
+    private boolean retainIrreplaceableSegments(long replayStartOffset) {
         int leaderEpoch = getState().leaderEpoch();
         if (retainedCopyEpoch == leaderEpoch) {
             return true;
         }
-        CompletableFuture<?> copy = retainedCopies.retainSegments(compareLog());
+        CompletableFuture<?> copy =
+                retainedCopies.retainSegments(log, compareLog().listIrreplaceableSegments(replayStartOffset));
         if (copy.state() == Future.State.SUCCESS) {
             return true;
         }
@@ -414,7 +470,10 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
      */
     private boolean prepareRecoveryUpload(PartitionState state) {
         TailRecovery recovery = state.recovery();
-        if (recovery == null || uploadingForRecovery || !state.isUploadingForRecovery(cluster.getBrokerId())) {
+        if (recovery == null
+                || recovery.findBlockingRange() != null
+                || uploadingForRecovery
+                || !state.isUploadingForRecovery(cluster.getBrokerId())) {
             return true;
         }
         long endOffset = recovery.gap().startOffset();
@@ -455,7 +514,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             replayTail(endOffset);
             return;
         }
-        if (!retainIrreplaceableSegments()) {
+        if (!retainIrreplaceableSegments(start.endOffset())) {
             return;
         }
         if (start.equals(partition.remoteLog().getEndPosition())) {
@@ -495,7 +554,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                     role = new Role.Idle();
                     if (reachedOffset < endOffset) {
                         LOG.error(
-                                "No readable tail object has offset={} of partition={}; the gap starts there",
+                                "No readable tail object has offset={} of partition={}",
                                 reachedOffset,
                                 log.getPartitionId());
                         controller.sendRequest(new ControllerRequest.ShortenRecovery(

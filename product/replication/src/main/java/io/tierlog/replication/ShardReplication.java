@@ -11,7 +11,6 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerClient;
-import io.tierlog.replication.copies.RetainedCopies;
 import io.tierlog.replication.copies.UnassignedLogs;
 import io.tierlog.replication.follower.ShardFollowers;
 import io.tierlog.replication.leader.PartitionLeader;
@@ -24,6 +23,7 @@ import io.tierlog.replication.repair.RepairSource;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
+import io.tierlog.storage.RetainedCopies;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -141,6 +141,8 @@ public final class ShardReplication {
                 diskBudget,
                 leaders,
                 followers,
+                peerReads,
+                rangeReader,
                 retainedCopies,
                 unassignedLogs,
                 () -> replicas.remove(log.getPartitionId()),

@@ -2,11 +2,13 @@ package io.tierlog.tiering;
 
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.Threads;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalStorage;
+import io.tierlog.storage.RetainedCopies;
 import io.tierlog.tiering.compaction.CompactionResources;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
@@ -34,6 +36,7 @@ public final class BrokerTiering {
     private final Scrubber scrubber;
     private final TailUploader tailUploader;
     private final TailReplayer tailReplayer;
+    private final RetainedCopies retainedCopies;
 
     public BrokerTiering(
             int brokerId,
@@ -48,6 +51,10 @@ public final class BrokerTiering {
         this.environment = environment;
         this.health = new StoreHealth(environment.clock(), environment.metrics());
         this.storage = storage;
+        this.retainedCopies = new RetainedCopies(
+                environment.disk(),
+                environment.threads().createWorker("retained-copies", 1, Threads.Priority.BACKGROUND),
+                config.dataDirectory());
         this.diskMonitor =
                 new DiskMonitor(environment, config.dataDirectory(), config.localCapacityBytes(), storage, loop);
         BooleanSupplier hasUploadPriority = diskMonitor::hasUploadPriority;
@@ -91,6 +98,7 @@ public final class BrokerTiering {
                 uploadResources,
                 uploadClient,
                 scrubber,
+                retainedCopies,
                 new CompactionResources(
                         environment,
                         config.compactor(),
@@ -143,5 +151,9 @@ public final class BrokerTiering {
                 failure != null && failure.current(),
                 health.getDamagedObjects(),
                 tailUploader.computeRecoveryPointMs());
+    }
+
+    public RetainedCopies getRetainedCopies() {
+        return retainedCopies;
     }
 }

@@ -2,6 +2,7 @@ package io.tierlog.tiering;
 
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.storage.RetainedCopies;
 import io.tierlog.tiering.compaction.CompactionResources;
 import io.tierlog.tiering.compaction.PartitionCompactor;
 import io.tierlog.tiering.context.TieringInputs;
@@ -10,6 +11,7 @@ import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.read.PeerReader;
 import io.tierlog.tiering.read.ReplicaReader;
+import io.tierlog.tiering.retention.LastCopyGuard;
 import io.tierlog.tiering.retention.LocalEviction;
 import io.tierlog.tiering.retention.RemoteRetention;
 import io.tierlog.tiering.scrub.ReplicaScrubber;
@@ -30,6 +32,7 @@ final class PartitionComponents {
     private final UploadResources uploadResources;
     private final UploadClient uploadClient;
     private final Scrubber scrubber;
+    private final RetainedCopies retainedCopies;
     private final CompactionResources compaction;
     private final NodeEnvironment environment;
     private final EarlyCloseBudget earlyCloseBudget;
@@ -43,6 +46,7 @@ final class PartitionComponents {
             UploadResources uploadResources,
             UploadClient uploadClient,
             Scrubber scrubber,
+            RetainedCopies retainedCopies,
             CompactionResources compaction,
             EarlyCloseBudget earlyCloseBudget,
             NodeEnvironment environment) {
@@ -55,6 +59,7 @@ final class PartitionComponents {
         this.uploadResources = uploadResources;
         this.uploadClient = uploadClient;
         this.scrubber = scrubber;
+        this.retainedCopies = retainedCopies;
         this.compaction = compaction;
         this.evictedBytes = environment
                 .metrics()
@@ -70,7 +75,13 @@ final class PartitionComponents {
     }
 
     LocalEviction createEviction(TieringInputs replica, SegmentCloser closer) {
-        return new LocalEviction(health, retryPolicy, coldReads, replica, closer, evictedBytes);
+        return new LocalEviction(
+                new LastCopyGuard(replica, health, retainedCopies, retryPolicy),
+                retryPolicy,
+                coldReads,
+                replica,
+                closer,
+                evictedBytes);
     }
 
     ReplicaScrubber createScrubber(TieringInputs replica) {

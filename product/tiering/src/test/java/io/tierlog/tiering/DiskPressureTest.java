@@ -2,6 +2,8 @@ package io.tierlog.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
@@ -75,6 +77,30 @@ class DiskPressureTest {
             fixture.leader.closeSegment(partition);
         }
         fixture.leader.commitLog(partition);
+    }
+
+    @Test
+    void retainsTheLastCopyOfAMissingObjectBeforeAnEarlyEviction() {
+        fixture.writeSegments(0, 1, 2, VALUE_BYTES);
+        fixture.waitUntilUploaded();
+        RemoteSegment entry = fixture.listEntries(0).getFirst();
+        fixture.store.getBucket().removeObject(fixture.getChain(0).formatSegmentKey(entry));
+        fixture.leader.runOnShard(() ->
+                fixture.leader.tieredLogs.getFirst().readBatches(0, entry.endOffset(), VALUE_BYTES, true, "reader"));
+        simulation.runFor(Duration.ofSeconds(5));
+        fixture.leader.runOnShard(() ->
+                fixture.leader.tieredLogs.getFirst().readBatches(0, entry.endOffset(), VALUE_BYTES, true, "reader"));
+        simulation.runUntil(
+                () -> !fixture.leader.tiering.getStatus().damagedObjects().isEmpty());
+
+        produceFor(Duration.ofSeconds(30), 50);
+
+        SimulatedDisk disk = fixture.leader.node.getDisk();
+        assertThat(refusalCount).isZero();
+        assertThat(disk.listFiles())
+                .filteredOn(path -> path.toString().contains("/retained/"))
+                .extracting(disk::getFileSize)
+                .containsExactly(entry.sizeBytes());
     }
 
     @Test

@@ -3,9 +3,13 @@ package io.tierlog.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.simulatedio.SimulatedBucket;
+import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +91,66 @@ class ScrubberTest {
 
         bucket.putObject(key, originalBytes);
         fixture.waitUntilEvicted();
+    }
+
+    /** 160 objects exceed the broker's own list of damage, and a restart empties that list. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "160, false"})
+    void keepsTheLocalCopiesOfMissingObjectsUntilTheyReturn(int segmentCount, boolean restartsBroker) {
+        uploadSegments(new ScrubConfig(1 << 20, Duration.ofDays(7)), segmentCount, 2);
+        fixture.changeEpoch(true);
+        Map<String, byte[]> objects = new HashMap<>();
+        for (int index = 0; index < segmentCount; index++) {
+            objects.put(getKey(index), bucket.findObject(getKey(index)));
+        }
+        objects.keySet().forEach(bucket::removeObject);
+        fixture.simulation.runFor(Duration.ofMinutes(9));
+
+        if (restartsBroker) {
+            fixture.changeEpoch(true);
+        }
+        fixture.alterSettings("local.retention.ms=1");
+        fixture.simulation.runFor(SEVERAL_PASSES);
+        assertThat(fixture.leader.logs.getFirst().getStartOffset()).isZero();
+        fixture.checkHistory(0, 4096);
+
+        objects.forEach(bucket::putObject);
+        fixture.simulation.runFor(Duration.ofMinutes(11));
+        fixture.waitUntilEvicted();
+    }
+
+    @Test
+    void retainsTheLastCopyBeforeItEvictsALaterDamagedSegment() {
+        uploadSegments(FAST_CONFIG, 3, 30);
+        fixture.changeEpoch(true);
+        damageObject(getKey(0), Damage.LOSS);
+        fixture.simulation.runFor(SEVERAL_PASSES);
+
+        SimulatedDisk disk = fixture.leader.node.getDisk();
+        List<LocalSegment> segments = List.copyOf(fixture.leader.logs.getFirst().getSegments());
+        disk.corruptFile(segments.get(1).getPath(), 100);
+        fixture.simulation.runFor(SEVERAL_PASSES);
+
+        assertThat(fixture.leader.logs.getFirst().getStartOffset())
+                .isEqualTo(segments.get(1).getEndOffset());
+        assertThat(disk.listFiles())
+                .filteredOn(path -> path.toString().contains("/retained/"))
+                .extracting(disk::getFileSize)
+                .containsExactly(segments.getFirst().getSizeBytes());
+    }
+
+    @Test
+    void rewritesADamagedPageFromItsCachedEntries() {
+        uploadSegments(FAST_CONFIG, 10, 2);
+        fixture.simulation.runFor(SEVERAL_PASSES);
+        String key = fixture.getChain(0)
+                .formatPageKey(fixture.getRemoteLog(0).pages().getFirst());
+        byte[] expectedBytes = bucket.findObject(key).clone();
+        damageObject(key, Damage.FOOTER);
+        fixture.simulation.runFor(SEVERAL_PASSES);
+
+        assertThat(bucket.findObject(key)).isEqualTo(expectedBytes);
+        assertThat(fixture.leader.tiering.getStatus().damagedObjects()).isEmpty();
     }
 
     @ParameterizedTest

@@ -202,6 +202,8 @@ final class SimulatedStoreClient implements ObjectStore {
                         null,
                         () -> applyRequest(request, fault));
             }
+            case NOT_FOUND ->
+                scheduleResponse(simulation.getNowNanos(), createFailure(Reason.NOT_FOUND, fault, call), result);
             case NONE, LOSE_RESPONSE, CORRUPT_RESPONSE, TRUNCATE_RESPONSE ->
                 simulation.scheduleAt(store.reserveTransfer(call) + store.latency.drawNanos(store.random), null, () -> {
                     Response<T> response = applyRequest(request, fault);

@@ -18,5 +18,7 @@ public enum StoreFault {
     /** A GET succeeds with one wrong byte. Other calls are not affected. */
     CORRUPT_RESPONSE,
     /** A GET fails after a part of the response. Other calls are not affected. */
-    TRUNCATE_RESPONSE
+    TRUNCATE_RESPONSE,
+    /** Fails without effect, as if the object did not exist. */
+    NOT_FOUND
 }

@@ -36,7 +36,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "export",
         description = {
-            "Print the records that 'partition recover' skipped, from the brokers that have returned with a copy.",
+            "Print the records that 'partition recover' skipped or whose objects are damaged, from the brokers that have retained a copy.",
             "They can include records that were never acknowledged. Exits with 1 if a copy is damaged and no other is intact."
         })
 @SuppressWarnings("NullAway.Init")

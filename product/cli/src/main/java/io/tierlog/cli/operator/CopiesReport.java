@@ -1,6 +1,7 @@
 package io.tierlog.cli.operator;
 
 import io.tierlog.cli.support.Polling;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
@@ -40,16 +41,22 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
                     "bucket: further segments, not committed or above a missing one, up to offset %d; a recovery keeps them"
                             .formatted(copies.objectEndOffset() - 1));
         }
-        if (copies.findReplayEndOffset() > copies.getRecoverableEndOffset()) {
-            lines.add("bucket: tail objects up to offset %d; a recovery keeps them"
-                    .formatted(copies.findReplayEndOffset() - 1));
+        long gapStartOffset = copies.findGapStartOffset();
+        long replayEndOffset =
+                gapStartOffset > copies.objectEndOffset() ? gapStartOffset : copies.findReplayEndOffset();
+        if (replayEndOffset > copies.getRecoverableEndOffset()) {
+            lines.add("bucket: tail objects up to offset %d; a recovery keeps them".formatted(replayEndOffset - 1));
         }
+        copies.listLostRanges()
+                .forEach(hole -> lines.add(
+                        "bucket: no readable segment has the offsets %d to %d; a recovery makes them a gap of their own"
+                                .formatted(hole.startOffset(), hole.endOffset() - 1)));
         copies.copies().forEach(copy -> lines.add("broker %d: %s".formatted(copy.brokerId(), formatCopy(copy))));
         copies.pendingBrokerIds()
                 .forEach(brokerId -> lines.add("broker %d: has not reported its log".formatted(brokerId)));
         copies.unreachableBrokerIds()
                 .forEach(brokerId -> lines.add("broker %d: not running; its disk may hold more".formatted(brokerId)));
-        long gapStartOffset = Math.max(copies.findReplayEndOffset(), copies.objectEndOffset());
+
         lines.add("A recovery keeps %s, and starts the gap at offset %d"
                 .formatted(
                         copies.getRecoverableEndOffset() > copies.remoteEndOffset()
@@ -66,6 +73,15 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
         if (copies.committedEndOffset() > gapStartOffset) {
             lines.add("At least the offsets %d to %d were committed, and no running broker can serve them"
                     .formatted(gapStartOffset, copies.committedEndOffset() - 1));
+        }
+        OffsetRange unreadableTail = copies.unreadableTail();
+        if (unreadableTail != null) {
+            lines.add(
+                    "The previous recovery could not read the tail object with offset %d. If it stays unreadable, --skip-unreadable gives up the offsets %d to %d too"
+                            .formatted(
+                                    unreadableTail.startOffset(),
+                                    unreadableTail.startOffset(),
+                                    unreadableTail.endOffset() - 1));
         }
         return String.join("\n  ", lines);
     }

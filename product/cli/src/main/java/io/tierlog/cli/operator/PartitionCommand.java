@@ -79,10 +79,27 @@ public final class PartitionCommand {
                         "After a restore, keep a log only up to the high watermark on its disk. Use it if that broker stopped before the other replicas.")
         boolean provenOnly;
 
-        private record Result(String topic, int partition, long gapStartOffset, long gapEndOffset) {
+        @Option(
+                names = "--skip-unreadable",
+                order = 6,
+                description =
+                        "After a recovery has stopped at an unreadable tail object, give up the offsets that it has named if the object is still unreadable.")
+        boolean skipUnreadable;
+
+        /** {@code earlierGaps} are those that the same recovery has recorded below surviving segments. */
+        private record Result(
+                String topic, int partition, long gapStartOffset, long gapEndOffset, List<OffsetRange> earlierGaps) {
             String formatText() {
-                return "Partition %s-%d skips the offsets from %d to %d and continues at offset %d"
-                        .formatted(topic, partition, gapStartOffset, gapEndOffset - 1, gapEndOffset);
+                return "Partition %s-%d skips the offsets %sfrom %d to %d and continues at offset %d"
+                        .formatted(
+                                topic,
+                                partition,
+                                earlierGaps.stream()
+                                        .map(gap -> "from %d to %d, ".formatted(gap.startOffset(), gap.endOffset() - 1))
+                                        .collect(Collectors.joining()),
+                                gapStartOffset,
+                                gapEndOffset - 1,
+                                gapEndOffset);
             }
         }
 
@@ -95,8 +112,12 @@ public final class PartitionCommand {
                 OperatorClient client = createOperatorClient();
                 TopicPartition partition = new TopicPartition(topic, partitionIndex);
                 showCopies(client, List.of(partition));
-                Result result = recoverPartition(client, partition);
-                waitForWritableLeaders(client, List.of(partition));
+                Map<TopicPartition, PartitionEntry> initialEntries = findPartitions(client, _ -> true);
+                Result result =
+                        awaitResults(client, Map.of(partition, recoverPartition(client, partition)), initialEntries)
+                                .stream()
+                                .findFirst()
+                                .orElseThrow(() -> new CommandException(partition + " was not recovered"));
                 printResult(result, result.formatText());
             } else {
                 throw createUsageError("Give either --topic and --partition, or --all");
@@ -105,20 +126,18 @@ public final class PartitionCommand {
 
         /** A refused partition does not prevent the recovery of the others. */
         private void recoverAllPartitions(OperatorClient client) throws IOException, InterruptedException {
-            List<Result> results = new ArrayList<>();
-            List<TopicPartition> recoveredPartitions = new ArrayList<>();
-            List<TopicPartition> readOnlyPartitions =
-                    List.copyOf(findPartitions(client, PartitionEntry::readOnly).keySet());
+            Map<TopicPartition, OffsetRange> plannedGaps = new LinkedHashMap<>();
+            Map<TopicPartition, PartitionEntry> initialEntries = findPartitions(client, PartitionEntry::readOnly);
+            List<TopicPartition> readOnlyPartitions = List.copyOf(initialEntries.keySet());
             showCopies(client, readOnlyPartitions);
             for (TopicPartition partition : readOnlyPartitions) {
                 try {
-                    results.add(recoverPartition(client, partition));
-                    recoveredPartitions.add(partition);
+                    plannedGaps.put(partition, recoverPartition(client, partition));
                 } catch (RequestException refusal) {
                     printMessage(partition + ": " + refusal.getMessage());
                 }
             }
-            waitForWritableLeaders(client, recoveredPartitions);
+            List<Result> results = awaitResults(client, plannedGaps, initialEntries);
             printResult(
                     results,
                     readOnlyPartitions.isEmpty()
@@ -150,22 +169,65 @@ public final class PartitionCommand {
             checkUsage(acceptDataLoss, "Nothing was changed. Recovery requires --accept-data-loss");
         }
 
-        private Result recoverPartition(OperatorClient client, TopicPartition partition)
+        /** Starts the recovery, and returns its planned gap. */
+        private OffsetRange recoverPartition(OperatorClient client, TopicPartition partition)
                 throws IOException, InterruptedException {
             var request = new OperatorRequest.RecoverPartition(
-                    partition.topic(), partition.partition(), abandonedBrokerIds, provenOnly);
-            OffsetRange gap;
+                    partition.topic(), partition.partition(), abandonedBrokerIds, provenOnly, skipUnreadable);
             try {
-                gap = client.sendRequest(request);
+                return client.sendRequest(request);
             } catch (RequestException refusal) {
                 if (refusal.getError() != Errors.REPLICA_NOT_AVAILABLE) {
                     throw refusal;
                 }
                 // The controller waits for new log reports.
                 CopiesReport.fetchReport(client, partition);
-                gap = client.sendRequest(request);
+                return client.sendRequest(request);
             }
-            return new Result(partition.topic(), partition.partition(), gap.startOffset(), gap.endOffset());
+        }
+
+        /** Returns the recorded gaps of the completed recoveries, and prints why the others have stopped. */
+        private List<Result> awaitResults(
+                OperatorClient client,
+                Map<TopicPartition, OffsetRange> plannedGaps,
+                Map<TopicPartition, PartitionEntry> initialEntries)
+                throws IOException, InterruptedException {
+            waitForWritableLeaders(client, List.copyOf(plannedGaps.keySet()));
+            List<Result> results = new ArrayList<>();
+            findPartitions(client, _ -> true).forEach((partition, entry) -> {
+                OffsetRange plannedGap = plannedGaps.get(partition);
+                PartitionEntry initialEntry = initialEntries.get(partition);
+                OffsetRange unreadableTail = entry.unreadableTail();
+                if (plannedGap == null || initialEntry == null) {
+                    return;
+                }
+                if (unreadableTail != null) {
+                    printMessage(
+                            ("The recovery of %s has stopped, because the tail object with offset %d is unreadable or missing. The partition stays read-only."
+                                            + " Repair the store or put the object back ('tierlog verify' names it), and run the command again. To give up the offsets %d to %d instead, add --skip-unreadable")
+                                    .formatted(
+                                            partition,
+                                            unreadableTail.startOffset(),
+                                            unreadableTail.startOffset(),
+                                            unreadableTail.endOffset() - 1));
+                    return;
+                }
+                List<OffsetRange> gaps = new ArrayList<>(entry.gaps());
+                gaps.removeAll(initialEntry.gaps());
+                // A checkpoint of the offsets topic, or retention, may have removed the gap already.
+                OffsetRange lastGap = gaps.isEmpty() ? findRemovedGap(plannedGap, initialEntry) : gaps.removeLast();
+                results.add(new Result(
+                        partition.topic(), partition.partition(), lastGap.startOffset(), lastGap.endOffset(), gaps));
+            });
+            return results;
+        }
+
+        /** Returns the largest gap that the recovery was allowed to record. */
+        private OffsetRange findRemovedGap(OffsetRange plannedGap, PartitionEntry initialEntry) {
+            OffsetRange unreadableTail = initialEntry.unreadableTail();
+            return skipUnreadable && unreadableTail != null
+                    ? new OffsetRange(unreadableTail.startOffset(), plannedGap.endOffset())
+                    : plannedGap;
         }
 
         /** Waits for as long as the upload of the kept logs makes progress. */
@@ -185,11 +247,13 @@ public final class PartitionCommand {
             }
         }
 
-        /** Returns the remote end offsets of those {@code partitions} that have no writable leader. */
+        /** Returns the remote end offsets of those {@code partitions} whose recovery is running. */
         private Map<TopicPartition, Long> fetchPendingOffsets(OperatorClient client, List<TopicPartition> partitions)
                 throws IOException {
             Map<TopicPartition, PartitionEntry> entries = findPartitions(
-                    client, partition -> partition.leaderId() == PartitionState.NO_LEADER || partition.readOnly());
+                    client,
+                    partition -> (partition.leaderId() == PartitionState.NO_LEADER || partition.readOnly())
+                            && partition.unreadableTail() == null);
             return partitions.stream()
                     .filter(entries::containsKey)
                     .collect(Collectors.toMap(

@@ -141,7 +141,8 @@ class ClusterStatusTest {
                 0,
                 50,
                 2000,
-                List.of());
+                List.of(),
+                null);
     }
 
     private static ClusterStatus createStatus(

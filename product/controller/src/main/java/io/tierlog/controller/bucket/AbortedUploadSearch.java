@@ -32,7 +32,7 @@ final class AbortedUploadSearch {
         this.backoffFactory = backoffFactory;
     }
 
-    /** Completes on the loop, once the metadata log has those objects as detached segments. Fails if the store does. */
+    /** Completes on the loop, once the metadata log has those objects as detached segments. Fails if one is unreadable. */
     CompletableFuture<Void> keepCompleteObjects(PartitionId partitionId, List<OpenUpload> uploads) {
         List<CompletableFuture<Optional<RemoteSegment>>> searches = uploads.stream()
                 .map(upload -> findSegment(ObjectKeys.formatKey(host.getImage().clusterId(), partitionId, upload)))
@@ -53,9 +53,10 @@ final class AbortedUploadSearch {
 
     private CompletableFuture<Optional<RemoteSegment>> findSegment(String key) {
         return ReadAttempts.retryRead(loop, backoffFactory.get(), MAX_ATTEMPTS, () -> readEntry(key))
-                .exceptionallyCompose(error -> Futures.unwrapCause(error) instanceof CorruptDataException
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(error));
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Futures.unwrapCause(error) instanceof CorruptDataException damage
+                                ? new UnreadableObjectException(key, damage)
+                                : error));
     }
 
     private CompletableFuture<Optional<RemoteSegment>> readEntry(String key) {

@@ -110,7 +110,8 @@ public final class BucketJobs {
 
     /** Returns why this controller cannot use the bucket at present, or null. */
     public @Nullable String getFailure() {
-        return publisher.getFailure() != null ? publisher.getFailure() : monitor.getFailure();
+        String failure = publisher.getFailure() != null ? publisher.getFailure() : monitor.getFailure();
+        return failure != null ? failure : tailSealer.getFailure();
     }
 
     /**

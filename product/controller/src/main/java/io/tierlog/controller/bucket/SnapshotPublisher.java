@@ -296,7 +296,7 @@ final class SnapshotPublisher {
                     MetadataRecord.HiddenRangesChanged _,
                     MetadataRecord.BrokerChanged _,
                     MetadataRecord.PartitionChanged _ -> Priority.RETENTION;
-            case MetadataRecord.TailStreamTrimmed _ -> Priority.RETENTION;
+            case MetadataRecord.TailStreamTrimmed _, MetadataRecord.ObjectChecked _ -> Priority.RETENTION;
             case MetadataRecord.TailStreamChanged(TailStream stream) ->
                 stream.status() == TailStream.Status.OPEN ? Priority.IMMEDIATE : Priority.PERIODIC;
             default -> Priority.IMMEDIATE;

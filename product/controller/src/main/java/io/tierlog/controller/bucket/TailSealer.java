@@ -7,10 +7,10 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
-import io.tierlog.objectformat.DamageEvidence;
 import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectformat.TailObject;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStoreException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,15 +39,14 @@ final class TailSealer {
     private final class Sealing {
         final Backoff backoff = backoffFactory.get();
         CompletableFuture<Void> completion = new CompletableFuture<>();
-        DamageEvidence evidence = new DamageEvidence();
-
-        /** The objects from this sequence on have a damaged index. */
-        long damagedSequence = Long.MAX_VALUE;
+        /** Set while the index of the stream's last object is missing or corrupt. */
+        @Nullable
+        UnreadableTailObject unreadableObject;
 
         int failureCount;
     }
 
-    /** The seal's sequence or else the first absent one, and the last usable object before it. */
+    /** The seal's sequence or else the first absent one, and the last object before it. */
     private record StreamEnd(long sequence, boolean hasSeal, ObjectStore.@Nullable ObjectSummary lastObject) {}
 
     private final EventLoop loop;
@@ -83,6 +83,16 @@ final class TailSealer {
         }
     }
 
+    /** Describes an unreadable object that prevents a seal, or returns null. */
+    @Nullable
+    String getFailure() {
+        return sealingsByStreamId.values().stream()
+                .flatMap(sealing -> Stream.ofNullable(sealing.unreadableObject))
+                .map(object -> object.getFailure().getMessage())
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Completes on the loop, once the streams that may hold records of a partition without a writable leader are sealed. */
     CompletableFuture<Void> sealStreams(PartitionId partitionId) {
         CompletableFuture<Void> result = new CompletableFuture<>();
@@ -107,15 +117,14 @@ final class TailSealer {
             return;
         }
         UUID clusterId = host.getImage().clusterId();
-        long damagedSequence = sealing.damagedSequence;
+
         Consumer<Throwable> onFailure = error -> scheduleRetry(streamId, sealing, error);
         generationCheck.checkGeneration(
                 _ -> loop.handleCompletion(
                         findEnd(
                                 TailKey.formatStreamPrefix(clusterId, streamId),
                                 null,
-                                new StreamEnd(stream.trimSequence(), false, null),
-                                damagedSequence),
+                                new StreamEnd(stream.trimSequence(), false, null)),
                         end -> {
                             if (end.hasSeal()) {
                                 readExtents(streamId, sealing, end);
@@ -142,7 +151,7 @@ final class TailSealer {
     }
 
     private CompletableFuture<StreamEnd> findEnd(
-            String prefix, @Nullable String continuationToken, StreamEnd previousEnd, long damagedSequence) {
+            String prefix, @Nullable String continuationToken, StreamEnd previousEnd) {
         return store.listObjects(prefix, continuationToken).thenCompose(page -> {
             StreamEnd end = previousEnd;
             for (ObjectStore.ObjectSummary object : page.objects()) {
@@ -150,12 +159,12 @@ final class TailSealer {
                 if (sequence >= end.sequence() && object.sizeBytes() == 0) {
                     return CompletableFuture.completedFuture(new StreamEnd(sequence, true, end.lastObject()));
                 } else if (sequence >= end.sequence()) {
-                    end = new StreamEnd(sequence + 1, false, sequence < damagedSequence ? object : end.lastObject());
+                    end = new StreamEnd(sequence + 1, false, object);
                 }
             }
             return page.continuationToken() == null
                     ? CompletableFuture.completedFuture(end)
-                    : findEnd(prefix, page.continuationToken(), end, damagedSequence);
+                    : findEnd(prefix, page.continuationToken(), end);
         });
     }
 
@@ -166,23 +175,38 @@ final class TailSealer {
                         ? CompletableFuture.completedFuture(List.<TailExtent>of())
                         : TailObject.readIndex(new StoreReader(store), object.key(), object.sizeBytes())
                                 .thenApply(TailObject::streamExtents),
-                // The decision ignores a seal that a trim has passed, and the next attempt then writes another.
-                extents -> host.proposeDecision(
-                        entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents), () -> {
-                            extents.forEach(this::reportReplacedRecords);
-                            startAttempt(streamId, sealing);
-                        }),
+                extents -> recordSeal(streamId, sealing, end, extents),
                 error -> {
-                    if (object != null && sealing.evidence.recordFailure(error)) {
-                        LOG.error(
-                                "No recovery can use the damaged tail object key={}: {}",
-                                object.key(),
-                                error.getMessage());
-                        sealing.damagedSequence = TailKey.parseSequence(object.key());
-                        sealing.evidence = new DamageEvidence();
+                    if (object != null
+                            && (error instanceof CorruptDataException
+                                    || ObjectStoreException.hasReason(error, ObjectStoreException.Reason.NOT_FOUND))) {
+                        handleUnreadableObject(streamId, sealing, end, object.key(), error);
+                    } else {
+                        scheduleRetry(streamId, sealing, error);
                     }
-                    scheduleRetry(streamId, sealing, error);
                 });
+    }
+
+    /** No number of failed reads proves that the object is lost, so its stream stays unsealed until no recovery can need it. */
+    private void handleUnreadableObject(long streamId, Sealing sealing, StreamEnd end, String key, Throwable error) {
+        UnreadableTailObject object = sealing.unreadableObject;
+        if (object == null || !object.getKey().equals(key)) {
+            object = new UnreadableTailObject(key, error, host.getImage());
+            sealing.unreadableObject = object;
+        }
+        if (object.checkRedundancy(host.getImage())) {
+            recordSeal(streamId, sealing, end, List.of());
+        } else {
+            scheduleRetry(streamId, sealing, object.getFailure());
+        }
+    }
+
+    /** The decision ignores a seal that a trim has passed, and the next attempt then writes another. */
+    private void recordSeal(long streamId, Sealing sealing, StreamEnd end, List<TailExtent> extents) {
+        host.proposeDecision(entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents), () -> {
+            extents.forEach(this::reportReplacedRecords);
+            startAttempt(streamId, sealing);
+        });
     }
 
     /** An election that did not wait for this seal may have chosen a rolled-back log. */

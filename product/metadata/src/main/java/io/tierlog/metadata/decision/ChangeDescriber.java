@@ -211,8 +211,13 @@ final class ChangeDescriber {
                 formatTopicResource(request.partitionId().topicId()),
                 false,
                 "partition=%d, read-only".formatted(index),
-                "partition=%d, gap=[%d, %d), abandonedBrokers=%s"
-                        .formatted(index, gap.startOffset(), gap.endOffset(), request.abandonedBrokerIds())));
+                "partition=%d, gap=[%d, %d), abandonedBrokers=%s%s"
+                        .formatted(
+                                index,
+                                gap.startOffset(),
+                                gap.endOffset(),
+                                request.abandonedBrokerIds(),
+                                request.skipUnreadable() ? ", skipUnreadable=true" : "")));
     }
 
     private void addBrokerChange(String operation, int brokerId) {

@@ -8,6 +8,7 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -69,6 +70,21 @@ final class DetachedSegments {
                 .filter(RemoteSegment::hasFooter)
                 .mapToLong(RemoteSegment::endOffset)
                 .reduce(log.endOffset(), Math::max);
+    }
+
+    /** Returns the offsets below {@link #findEndOffset} that neither the chain nor a readable detached segment has. */
+    static List<OffsetRange> listHoles(RemoteLog log) {
+        List<OffsetRange> holes = new ArrayList<>();
+        long endOffset = log.endOffset();
+        for (RemoteSegment segment : log.detachedSegments()) {
+            if (segment.hasFooter()) {
+                if (endOffset < segment.startOffset()) {
+                    holes.add(new OffsetRange(endOffset, segment.startOffset()));
+                }
+                endOffset = Math.max(endOffset, segment.endOffset());
+            }
+        }
+        return holes;
     }
 
     /** Returns up to where a recovery uploads a log that ends at {@code logEndOffset}: not into a longer detached segment. */

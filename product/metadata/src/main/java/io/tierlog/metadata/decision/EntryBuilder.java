@@ -236,8 +236,7 @@ public final class EntryBuilder {
                 return allocateProducerIds();
             }
             case ControllerRequest.RecoverPartition recover -> {
-                return recovery.recoverPartition(
-                        recover.partitionId(), recover.abandonedBrokerIds(), recover.provenOnly());
+                return recovery.recoverPartition(recover);
             }
             case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
             case ControllerRequest.DescribeCopies describe -> {
@@ -266,6 +265,7 @@ public final class EntryBuilder {
             case ControllerRequest.ReplaceSegments replace -> new CompactionDecisions(entry).replaceSegments(replace);
             case ControllerRequest.CompleteCompaction complete ->
                 new CompactionDecisions(entry).completeCompaction(complete);
+            case ControllerRequest.ReportObjectCheck check -> uploads.recordObjectCheck(check);
             case ControllerRequest.AbortUpload abort -> uploads.abortUpload(abort.partitionId(), abort.objectId());
             case ControllerRequest.CommitSegment commit -> {
                 uploads.commitSegment(commit.partitionId(), commit.segment());

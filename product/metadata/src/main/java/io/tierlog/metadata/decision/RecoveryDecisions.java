@@ -69,7 +69,9 @@ final class RecoveryDecisions {
                 removeIds(
                         runningReplicas, copies.stream().map(LogCopy::brokerId).toList()),
                 removeIds(state.replicas(), runningReplicas),
-                entry.getImage().tail().listSealedExtents(partitionId));
+                entry.getImage().tail().listSealedExtents(partitionId),
+                DetachedSegments.listHoles(partition.remoteLog()),
+                state.findUnreadableTail());
     }
 
     /** A log that lacks the {@code lastEpoch} of another one is known to have missed a leader, so only its proven records count. */
@@ -83,16 +85,19 @@ final class RecoveryDecisions {
                 provenEndOffset);
     }
 
-    OffsetRange recoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds, boolean provenOnly) {
+    OffsetRange recoverPartition(ControllerRequest.RecoverPartition request) {
+        PartitionId partitionId = request.partitionId();
         Partition partition = entry.requirePartition(partitionId);
         UnpublishedGap unpublishedGap = entry.getImage().unpublishedGaps().get(partitionId);
-        if (unpublishedGap != null) {
+        TailRecovery previousRecovery = partition.state().recovery();
+        if (unpublishedGap != null && previousRecovery == null) {
             return unpublishedGap.offsets();
         }
-        PartitionCopies copies =
-                provenOnly ? describeCopies(partitionId).withoutUnprovenRecords() : describeCopies(partitionId);
+        PartitionCopies copies = request.provenOnly()
+                ? describeCopies(partitionId).withoutUnprovenRecords()
+                : describeCopies(partitionId);
         requireLostTail(partitionId, partition.state(), copies);
-        requireConfirmation(partitionId, abandonedBrokerIds);
+        requireConfirmation(partitionId, request.abandonedBrokerIds());
         if (!new TailDecisions(entry).abandonStreams(partitionId)) {
             throw new RequestException(
                     Errors.REPLICA_NOT_AVAILABLE,
@@ -101,10 +106,10 @@ final class RecoveryDecisions {
         }
         RemoteLog log = partition.remoteLog();
         long uploadEndOffset = DetachedSegments.findUploadEndOffset(log, copies.findReplayEndOffset());
-        OffsetRange gap =
-                OffsetReservations.planGap(log, Math.max(uploadEndOffset, DetachedSegments.findEndOffset(log)));
+        OffsetRange gap = OffsetReservations.planGap(log, copies.findGapStartOffset());
+        int brokerId = copies.copies().getFirst().brokerId();
         if (uploadEndOffset == log.endOffset()) {
-            recordGap(partitionId, gap.endOffset());
+            continueRecovery(partitionId, brokerId, gap.endOffset());
             return gap;
         }
         if (detachedSegments.attachContiguousSegments(partitionId)) {
@@ -115,13 +120,12 @@ final class RecoveryDecisions {
                     "Cannot recover partition %s yet: uploaded segments were added to its history, and the brokers must report their logs again; try again"
                             .formatted(partitionId));
         }
+        Long skippedOffset =
+                request.skipUnreadable() && previousRecovery != null ? previousRecovery.unreadableOffset() : null;
         TailRecovery recovery = new TailRecovery(
-                copies.copies().getFirst().brokerId(), new OffsetRange(uploadEndOffset, gap.endOffset()));
-        if (!recovery.equals(partition.state().recovery())
-                || !partition.state().isUploadingForRecovery(recovery.brokerId())) {
-            PartitionChange change = new PartitionChange(partitionId, partition);
-            change.startRecovery(recovery);
-            elections.completeChange(change);
+                brokerId, new OffsetRange(uploadEndOffset, gap.endOffset()), skippedOffset, skippedOffset != null);
+        if (!recovery.equals(previousRecovery) || !partition.state().isUploadingForRecovery(brokerId)) {
+            startRecovery(partitionId, recovery);
         }
         return gap;
     }
@@ -134,11 +138,38 @@ final class RecoveryDecisions {
         if (recovery == null || endOffset >= recovery.gap().startOffset()) {
             return;
         }
-        PartitionChange change = new PartitionChange(partitionId, partition);
-        change.startRecovery(new TailRecovery(
-                recovery.brokerId(), new OffsetRange(endOffset, recovery.gap().endOffset())));
-        elections.completeChange(change);
+        Long unreadableOffset = recovery.unreadableOffset();
+        boolean isAllowed =
+                recovery.skipsUnreadable() && unreadableOffset != null && request.endOffset() >= unreadableOffset;
+        startRecovery(
+                partitionId,
+                new TailRecovery(
+                        recovery.brokerId(),
+                        isAllowed ? new OffsetRange(endOffset, recovery.gap().endOffset()) : recovery.gap(),
+                        endOffset,
+                        isAllowed));
         completeUpload(partitionId);
+    }
+
+    private void startRecovery(PartitionId partitionId, TailRecovery recovery) {
+        PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
+        change.startRecovery(recovery);
+        elections.completeChange(change);
+    }
+
+    /** Attaches the detached segments, and records the gap unless tail objects continue them, which {@code brokerId} replays first. */
+    private void continueRecovery(PartitionId partitionId, int brokerId, long gapEndOffset) {
+        long uploadedEndOffset = entry.requirePartition(partitionId).remoteLog().endOffset();
+        detachedSegments.attachAllSegments(partitionId);
+        long attachedEndOffset = entry.requirePartition(partitionId).remoteLog().endOffset();
+        long replayEndOffset = entry.getImage().tail().findReplayEndOffset(partitionId, attachedEndOffset);
+        if (uploadedEndOffset < attachedEndOffset && attachedEndOffset < replayEndOffset) {
+            startRecovery(
+                    partitionId,
+                    new TailRecovery(brokerId, new OffsetRange(replayEndOffset, gapEndOffset), null, false));
+        } else {
+            recordGap(partitionId, gapEndOffset);
+        }
     }
 
     /** Records the gap of a recovery in progress, if the remote chain has reached it. */
@@ -147,7 +178,7 @@ final class RecoveryDecisions {
         TailRecovery recovery = partition.state().recovery();
         long remoteEndOffset = partition.remoteLog().endOffset();
         if (recovery != null && remoteEndOffset >= recovery.gap().startOffset()) {
-            recordGap(partitionId, recovery.gap().endOffset());
+            continueRecovery(partitionId, recovery.brokerId(), recovery.gap().endOffset());
         }
     }
 
@@ -190,7 +221,6 @@ final class RecoveryDecisions {
     }
 
     private void recordGap(PartitionId partitionId, long endOffset) {
-        detachedSegments.attachAllSegments(partitionId);
         long startOffset = entry.requirePartition(partitionId).remoteLog().endOffset();
         entry.addRecord(new MetadataRecord.GapRecorded(partitionId, new OffsetRange(startOffset, endOffset), false));
         entry.addRecord(

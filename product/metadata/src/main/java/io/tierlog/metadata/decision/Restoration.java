@@ -115,7 +115,8 @@ public final class Restoration {
                         RemoteLog.NO_RESERVATION,
                         log.hiddenRanges(),
                         log.compaction(),
-                        log.holeEndOffset()));
+                        log.holeEndOffset(),
+                        log.damagedRanges()));
     }
 
     /**

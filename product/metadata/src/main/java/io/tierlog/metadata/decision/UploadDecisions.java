@@ -1,7 +1,9 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.DamagedRanges;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
@@ -79,6 +81,20 @@ final class UploadDecisions {
                 && partition.remoteLog().openUploads().stream()
                         .anyMatch(upload -> upload.objectId().equals(objectId))) {
             entry.addRecord(new MetadataRecord.UploadAborted(partitionId, objectId));
+        }
+    }
+
+    void recordObjectCheck(ControllerRequest.ReportObjectCheck check) {
+        RemoteLog log = entry.requirePartition(check.partitionId()).remoteLog();
+        OffsetRange offsets = check.offsets();
+        if (offsets.startOffset() < 0
+                || offsets.startOffset() >= offsets.endOffset()
+                || offsets.endOffset() > log.endOffset()) {
+            throw createError("%s does not fit remoteEndOffset=%d".formatted(check, log.endOffset()));
+        }
+        if (!DamagedRanges.updateRanges(log.damagedRanges(), offsets, check.damaged())
+                .equals(log.damagedRanges())) {
+            entry.addRecord(new MetadataRecord.ObjectChecked(check.partitionId(), offsets, check.damaged()));
         }
     }
 

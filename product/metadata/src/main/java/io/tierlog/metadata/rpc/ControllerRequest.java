@@ -113,6 +113,10 @@ public sealed interface ControllerRequest<R> {
         }
     }
 
+    /** States that the object or page with {@code offsets} is damaged or is intact again. Idempotent; any replica may send it. */
+    record ReportObjectCheck(PartitionId partitionId, OffsetRange offsets, boolean damaged)
+            implements ControllerRequest<Done> {}
+
     /** Aborts an upload if it is still open. */
     record AbortUpload(PartitionId partitionId, UUID objectId) implements ControllerRequest<Done> {}
 
@@ -260,9 +264,19 @@ public sealed interface ControllerRequest<R> {
      * It is refused unless every broker is active or among {@code abandonedBrokerIds}.
      *
      * @param provenOnly whether each log is cut at its {@link ReportLog#provenEndOffset}
+     * @param skipUnreadable whether the gap may start where the previous recovery has stopped at an unreadable tail object
      */
-    record RecoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds, boolean provenOnly)
+    record RecoverPartition(
+            PartitionId partitionId,
+            List<Integer> abandonedBrokerIds,
+            boolean provenOnly,
+            @AddedField boolean skipUnreadable)
             implements ControllerRequest<OffsetRange> {
+        /** Creates a request that skips no tail object. */
+        public RecoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds, boolean provenOnly) {
+            this(partitionId, abandonedBrokerIds, provenOnly, false);
+        }
+
         /** Creates a request that excludes no broker. */
         public RecoverPartition(PartitionId partitionId) {
             this(partitionId, List.of(), false);
@@ -307,7 +321,10 @@ public sealed interface ControllerRequest<R> {
     record AdvanceTailStream(long streamId, long trimSequence, List<TailExtent> extents)
             implements ControllerRequest<Done> {}
 
-    /** Starts the gap of a recovery in progress at {@code endOffset}, because the tail object with that offset is damaged or missing. */
+    /**
+     * States that no readable tail object has {@code endOffset}. The gap of the recovery starts there if the operator has
+     * allowed that, and otherwise the recovery stops.
+     */
     record ShortenRecovery(PartitionId partitionId, int leaderEpoch, long endOffset)
             implements ControllerRequest<Done> {}
 }

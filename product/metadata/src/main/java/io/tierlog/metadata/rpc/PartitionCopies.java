@@ -1,9 +1,11 @@
 package io.tierlog.metadata.rpc;
 
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.TailExtent;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the bucket and the running brokers hold of a partition without a writable leader. All end offsets are exclusive.
@@ -14,6 +16,8 @@ import java.util.List;
  * @param pendingBrokerIds the running replicas that have not reported yet
  * @param unreachableBrokerIds the replicas whose brokers do not run
  * @param tailExtents what the tail objects hold, in the order of the start offsets
+ * @param segmentHoles the offsets between {@code remoteEndOffset} and {@code objectEndOffset} that no readable segment has
+ * @param unreadableTail the offsets at whose unreadable tail objects the previous recovery has stopped
  */
 public record PartitionCopies(
         long remoteEndOffset,
@@ -22,7 +26,9 @@ public record PartitionCopies(
         List<LogCopy> copies,
         List<Integer> pendingBrokerIds,
         List<Integer> unreachableBrokerIds,
-        List<TailExtent> tailExtents) {
+        List<TailExtent> tailExtents,
+        List<OffsetRange> segmentHoles,
+        @Nullable OffsetRange unreadableTail) {
     /** One broker's log; see {@link ControllerRequest.ReportLog}. */
     public record LogCopy(int brokerId, LogPosition position, long recoverableEndOffset, long provenEndOffset) {}
 
@@ -45,7 +51,9 @@ public record PartitionCopies(
                         .toList(),
                 pendingBrokerIds,
                 unreachableBrokerIds,
-                tailExtents);
+                tailExtents,
+                segmentHoles,
+                unreadableTail);
     }
 
     /** Returns the offset up to which the remote chain and the kept log are contiguous. */
@@ -56,5 +64,19 @@ public record PartitionCopies(
     /** Returns the offset up to which tail objects extend the kept log. */
     public long findReplayEndOffset() {
         return TailExtent.findContiguousEndOffset(tailExtents, getRecoverableEndOffset());
+    }
+
+    /** Returns the end of the last record that a recovery keeps, if every tail object is readable. */
+    public long findGapStartOffset() {
+        return TailExtent.findContiguousEndOffset(tailExtents, Math.max(findReplayEndOffset(), objectEndOffset));
+    }
+
+    /** Returns the offsets below {@link #findGapStartOffset} that a recovery skips. */
+    public List<OffsetRange> listLostRanges() {
+        long replayEndOffset = findReplayEndOffset();
+        return segmentHoles.stream()
+                .filter(hole -> hole.endOffset() > replayEndOffset)
+                .map(hole -> new OffsetRange(Math.max(hole.startOffset(), replayEndOffset), hole.endOffset()))
+                .toList();
     }
 }

@@ -51,10 +51,12 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
         return offset > remoteEnd.endOffset() ? EpochHistory.findPositionAt(log.getEpochs(), offset) : remoteEnd;
     }
 
-    /** * Returns the segments that may hold the last copy of an acknowledged record: those with offsets inside a gap, and
-     * those that the history has replaced although they were committed, or in the course of a recovery.
+    /**
+     * Returns the segments that may hold the last copy of an acknowledged record: those with offsets inside a gap, in a damaged
+     * object or from {@code replayStartOffset} on, and those that the history has replaced although they were committed, or in the
+     * course of a recovery.
      */
-    List<LocalSegment> listIrreplaceableSegments() {
+    public List<LocalSegment> listIrreplaceableSegments(long replayStartOffset) {
         RemoteLog remoteLog = partition.remoteLog();
         boolean precedesRecovery = log.getLastEpoch() < partition.state().resetEpoch();
         long startOffset = partition.findObsoleteEndOffset(log.getLastEpoch());
@@ -69,7 +71,11 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
             boolean isSkipped = gaps.stream()
                     .anyMatch(gap -> segment.getStartOffset() < gap.endOffset()
                             && (segment.getEndOffset() > gap.startOffset() || divergenceOffset != NO_DIVERGENCE));
-            if (segment.getEndOffset() > startOffset && (isSkipped || divergenceOffset < log.getHighWatermark())) {
+            if (segment.getEndOffset() > startOffset
+                    && (isSkipped
+                            || divergenceOffset < log.getHighWatermark()
+                            || segment.getEndOffset() > replayStartOffset
+                            || remoteLog.hasDamage(segment.getStartOffset(), segment.getEndOffset()))) {
                 segments.add(segment);
             }
         }

@@ -7,6 +7,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.storage.LocalLog;
+import io.tierlog.storage.RetainedCopies;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -137,7 +138,8 @@ public final class UnassignedLogs {
                         entry.operation.exceptionNow().toString());
             }
             entry.isCopyStarted = true;
-            entry.operation = retainedCopies.retainSegments(comparison);
+            entry.operation =
+                    retainedCopies.retainSegments(entry.log, comparison.listIrreplaceableSegments(Long.MAX_VALUE));
         }
         return entry.isCopyStarted && entry.operation.state() == Future.State.SUCCESS;
     }

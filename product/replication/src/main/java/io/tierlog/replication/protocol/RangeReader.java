@@ -1,6 +1,7 @@
 package io.tierlog.replication.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Worker;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
@@ -14,8 +15,29 @@ import java.util.concurrent.CompletableFuture;
 public record RangeReader(Worker diskReader, int maxRangeBytes) {
     /** Reads batches of {@code segment} from its file; the future completes on another thread. */
     public CompletableFuture<ByteBuf> readRange(LocalLog log, LocalSegment segment, long offset, long limitOffset) {
+        return readRange(log, segment, offset, limitOffset, maxRangeBytes);
+    }
+
+    /** Like {@link #readRange}, but returns the intact batches before a damaged block instead of failing. */
+    public CompletableFuture<ByteBuf> readIntactRange(
+            LocalLog log, LocalSegment segment, long offset, long limitOffset) {
+        return readRange(log, segment, offset, limitOffset, 0);
+    }
+
+    /** Repeats a read that finds damage with a smaller size, down to {@code minRangeBytes}. */
+    private CompletableFuture<ByteBuf> readRange(
+            LocalLog log, LocalSegment segment, long offset, long limitOffset, int minRangeBytes) {
         return log.openSegment(segment, offset + 1)
-                .thenCompose(reader -> diskReader.submit(
-                        () -> reader.readBatches(offset, Math.min(limitOffset, reader.getEndOffset()), maxRangeBytes)));
+                .thenCompose(reader -> diskReader.submit(() -> {
+                    for (int maxBytes = maxRangeBytes; ; maxBytes /= 4) {
+                        try {
+                            return reader.readBatches(offset, Math.min(limitOffset, reader.getEndOffset()), maxBytes);
+                        } catch (CorruptDataException e) {
+                            if (maxBytes <= minRangeBytes) {
+                                throw e;
+                            }
+                        }
+                    }
+                }));
     }
 }

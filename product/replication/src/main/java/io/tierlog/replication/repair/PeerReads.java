@@ -2,6 +2,7 @@ package io.tierlog.replication.repair;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
@@ -76,6 +77,47 @@ public final class PeerReads {
             result = result.exceptionallyCompose(_ -> sendRequest(peer, read));
         }
         return result;
+    }
+
+    /** Completes once {@code brokerId} has read and verified the {@code offsets} of {@code epoch} on its disk, and fails if it cannot. */
+    public CompletableFuture<Void> verifyCopy(int brokerId, PartitionId partitionId, int epoch, OffsetRange offsets) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        verifyRemainingBatches(
+                brokerId,
+                new Read(partitionId, epoch, offsets.startOffset(), offsets.endOffset(), Integer.MAX_VALUE),
+                result);
+        return result;
+    }
+
+    private void verifyRemainingBatches(int brokerId, Read read, CompletableFuture<Void> result) {
+        BrokerRegistration peer = cluster.findBroker(brokerId);
+        if (read.offset() >= read.limitOffset()) {
+            result.complete(null);
+        } else if (peer == null) {
+            result.completeExceptionally(new IOException("brokerId=%d is not registered".formatted(brokerId)));
+        } else {
+            loop.handleCompletion(
+                    sendRequest(peer, read),
+                    batches -> {
+                        long nextOffset = read.offset();
+                        for (int index = batches.readerIndex();
+                                index < batches.writerIndex();
+                                index += RecordBatches.getSizeBytes(batches, index)) {
+                            nextOffset = RecordBatches.getEndOffset(batches, index);
+                        }
+                        batches.release();
+                        verifyRemainingBatches(
+                                brokerId,
+                                new Read(
+                                        read.partitionId(),
+                                        read.epoch(),
+                                        nextOffset,
+                                        read.limitOffset(),
+                                        read.maxBytes()),
+                                result);
+                    },
+                    result::completeExceptionally);
+        }
     }
 
     private CompletableFuture<ByteBuf> sendRequest(BrokerRegistration peer, Read read) {

@@ -99,7 +99,7 @@ public final class RepairSource implements ConnectionHandler {
         }
         reading = true;
         loop.handleCompletion(
-                rangeReader.readRange(log, segment, offset, endOffset),
+                rangeReader.readIntactRange(log, segment, offset, endOffset),
                 this::sendResponse,
                 failure -> sendResponse(Unpooled.EMPTY_BUFFER));
     }

@@ -11,6 +11,7 @@ import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.replication.protocol.ClusterView;
+import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
@@ -18,6 +19,8 @@ import io.tierlog.storage.SegmentRepair;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the damaged segments of one replica that are not yet uploaded with the batches of the other replicas, which are
- * queried in turn. An uploaded one is evicted instead. Owned by the shard's event loop.
+ * queried in turn, and with its own intact batches where they have none. An uploaded one is evicted instead. Owned by the shard's event loop.
  */
 public final class SegmentRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentRepairer.class);
@@ -39,12 +42,14 @@ public final class SegmentRepairer {
     private final LocalLog log;
     private final DiskBudget diskBudget;
     private final Supplier<Partition> partition;
+    private final RangeReader rangeReader;
     private final Runnable repairListener;
+    private final Function<LocalSegment, CompletableFuture<?>> openSegmentHandler;
     private boolean running;
     private boolean stopped;
     private int sourceIndex;
 
-    /** {@code partition} returns the current metadata, and {@code repairListener} runs after each repaired segment. */
+    /** {@code partition} returns the current metadata, and {@code repairListener} runs after each repaired segment. {@code openSegmentHandler} is called repeatedly while the damaged segment is open, and so cannot be repaired. */
     public SegmentRepairer(
             NodeEnvironment environment,
             EventLoop loop,
@@ -52,14 +57,18 @@ public final class SegmentRepairer {
             LocalLog log,
             DiskBudget diskBudget,
             Supplier<Partition> partition,
-            Runnable repairListener) {
+            RangeReader rangeReader,
+            Runnable repairListener,
+            Function<LocalSegment, CompletableFuture<?>> openSegmentHandler) {
         this.environment = environment;
         this.loop = loop;
         this.cluster = cluster;
         this.log = log;
         this.diskBudget = diskBudget;
         this.partition = partition;
+        this.rangeReader = rangeReader;
         this.repairListener = repairListener;
+        this.openSegmentHandler = openSegmentHandler;
     }
 
     /** Returns the first damaged segment of {@code log} that the store cannot replace. */
@@ -86,11 +95,17 @@ public final class SegmentRepairer {
         Optional<LocalSegment> damaged = stopped ? Optional.empty() : findUnuploadedDamage(log, partition.get());
         if (damaged.isEmpty()) {
             running = false;
-        } else if (damaged.get().isClosed() && !getSources().isEmpty() && reserveSpace(damaged.get())) {
+        } else if (!damaged.get().isClosed()) {
+            loop.handleCompletion(openSegmentHandler.apply(damaged.get()), _ -> scheduleRetry(), _ -> scheduleRetry());
+        } else if (!getSources().isEmpty() && reserveSpace(damaged.get())) {
             new Transfer(damaged.get()).requestBatches();
         } else {
-            loop.schedule(RETRY_INTERVAL, this::repairNextSegment);
+            scheduleRetry();
         }
+    }
+
+    private void scheduleRetry() {
+        loop.schedule(RETRY_INTERVAL, this::repairNextSegment);
     }
 
     /** Without space for the copy, the upload by another ISR member makes the repair unnecessary, if there is one. */
@@ -127,8 +142,12 @@ public final class SegmentRepairer {
 
         void requestBatches() {
             List<BrokerRegistration> sources = getSources();
-            if (stopped || failureCount >= sources.size()) {
+            if (isObsolete()) {
                 abortTransfer();
+                return;
+            }
+            if (failureCount >= sources.size()) {
+                readOwnBatches();
                 return;
             }
             if (connection == null) {
@@ -163,14 +182,49 @@ public final class SegmentRepairer {
             responseTimer.cancel();
             responseTimer = null;
             try {
-                nextOffset = RecordBatches.verifyBatches(response, nextOffset, segment.getEpoch());
+                appendBatches(response);
             } catch (CorruptDataException e) {
                 switchSource();
-                return;
             }
+        }
+
+        private boolean isObsolete() {
+            return stopped
+                    || !findUnuploadedDamage(log, partition.get()).equals(Optional.of(segment))
+                    || !segment.isClosed()
+                    || segment.getEndOffset() != endOffset;
+        }
+
+        private void readOwnBatches() {
+            loop.handleCompletion(
+                    rangeReader.readIntactRange(log, segment, nextOffset, endOffset),
+                    batches -> {
+                        try {
+                            appendBatches(batches);
+                        } catch (CorruptDataException e) {
+                            failTransfer(e);
+                        } finally {
+                            batches.release();
+                        }
+                    },
+                    _ -> waitForSource());
+        }
+
+        /** Keeps the copied batches, whose source may be unavailable at the next attempt. */
+        private void waitForSource() {
+            if (nextOffset == segment.getStartOffset()) {
+                abortTransfer();
+            } else {
+                failureCount = 0;
+                loop.schedule(RETRY_INTERVAL, this::requestBatches);
+            }
+        }
+
+        private void appendBatches(ByteBuf batches) throws CorruptDataException {
+            nextOffset = RecordBatches.verifyBatches(batches, nextOffset, segment.getEpoch());
             failureCount = 0;
             loop.handleCompletion(
-                    repair.appendBatches(response.retain()),
+                    repair.appendBatches(batches.retain()),
                     ignored -> {
                         if (nextOffset < endOffset || stopped) {
                             requestBatches();
@@ -233,7 +287,7 @@ public final class SegmentRepairer {
             closeConnection();
             repair.abortRepair();
             releaseSpace();
-            loop.schedule(RETRY_INTERVAL, SegmentRepairer.this::repairNextSegment);
+            scheduleRetry();
         }
 
         private void releaseSpace() {

@@ -71,5 +71,6 @@ public record ClusterDescription(
             long logStartOffset,
             long remoteEndOffset,
             long remoteSizeBytes,
-            List<OffsetRange> gaps) {}
+            List<OffsetRange> gaps,
+            @Nullable OffsetRange unreadableTail) {}
 }

@@ -96,7 +96,8 @@ public final class ClusterDescriptions {
                 remoteLog.logStartOffset(),
                 remoteLog.endOffset(),
                 computeRemoteBytes(remoteLog),
-                remoteLog.listLostRanges());
+                remoteLog.listLostRanges(),
+                state.findUnreadableTail());
     }
 
     /** Returns the size of the uploaded batches as produced. */

@@ -8,9 +8,9 @@ import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.access.Permissions;
-import io.tierlog.replication.copies.RetainedCopies;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.storage.RetainedCopies;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public final class ExportOperations {
                 retainedCopies.listFiles(partitionId).stream()
                         .map(ExportOperations::getName)
                         .toList(),
-                log.gaps(),
+                Stream.concat(log.gaps().stream(), log.damagedRanges().stream()).toList(),
                 log.epochs(),
                 log.endOffset()));
     }

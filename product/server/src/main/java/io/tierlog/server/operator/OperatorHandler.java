@@ -101,7 +101,8 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                         partitionId -> new ControllerRequest.RecoverPartition(
                                         partitionId,
                                         Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of()),
-                                        Boolean.TRUE.equals(recover.provenOnly()))
+                                        Boolean.TRUE.equals(recover.provenOnly()),
+                                        Boolean.TRUE.equals(recover.skipUnreadable()))
                                 .withRequester(requester));
             case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);

@@ -116,10 +116,12 @@ public sealed interface OperatorRequest<R> {
             String topic,
             int partitionIndex,
             @Nullable List<Integer> abandonedBrokerIds,
-            @Nullable Boolean provenOnly) implements OperatorRequest<OffsetRange> {
+            @Nullable Boolean provenOnly,
+            @Nullable Boolean skipUnreadable)
+            implements OperatorRequest<OffsetRange> {
         /** Creates a request that is refused unless every broker is active. */
         public RecoverPartition(String topic, int partitionIndex) {
-            this(topic, partitionIndex, null, null);
+            this(topic, partitionIndex, null, null, null);
         }
     }
 

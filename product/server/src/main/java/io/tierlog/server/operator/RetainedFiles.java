@@ -9,6 +9,7 @@ import java.util.List;
  * partition serves from those that it does not.
  *
  * @param names ordered by start offset and epoch; equal names on two brokers are copies of one segment
+ * @param gaps the offsets that a recovery has skipped, or whose objects are damaged
  */
 public record RetainedFiles(List<String> names, List<OffsetRange> gaps, List<EpochStart> epochs, long remoteEndOffset) {
     /** A part of a file; {@code content} is empty at its end. */

@@ -12,7 +12,6 @@ import io.tierlog.storage.LogTransactions;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
-import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.segment.SegmentCloser;
 import java.util.ArrayDeque;
@@ -31,7 +30,7 @@ public final class LocalEviction {
     private final TieringInputs replica;
     private final LocalLog log;
     private final SegmentCloser closer;
-    private final StoreHealth storeHealth;
+    private final LastCopyGuard lastCopyGuard;
     private final LoadedPage loadedPage;
     private final LongAdder evictedBytes;
 
@@ -51,7 +50,7 @@ public final class LocalEviction {
     private long mismatchedOffset = -1;
 
     public LocalEviction(
-            StoreHealth storeHealth,
+            LastCopyGuard lastCopyGuard,
             RetryPolicy retryPolicy,
             ColdReads coldReads,
             TieringInputs replica,
@@ -60,7 +59,7 @@ public final class LocalEviction {
         this.closer = closer;
         this.replica = replica;
         this.log = replica.getLog();
-        this.storeHealth = storeHealth;
+        this.lastCopyGuard = lastCopyGuard;
         this.loadedPage = new LoadedPage(retryPolicy, coldReads, replica);
         this.evictedBytes = evictedBytes;
     }
@@ -93,8 +92,9 @@ public final class LocalEviction {
             if (!due) {
                 return expiryTimeMs;
             }
-            if (match.endOffset() > mandatoryEndOffset && isObjectDamaged(entry)) {
-                // The local segment may be the only intact copy, so only a lack of space evicts it before the repair.
+            if (match.endOffset() > mandatoryEndOffset && lastCopyGuard.isObjectDamaged(entry)) {
+                // The local segment may be the only intact copy, so it serves its records until the repair or a lack of
+                // space.
                 return replica.getImage().clusterTimeMs() + 1;
             }
             if (evictOldestSegment() == 0) {
@@ -123,6 +123,11 @@ public final class LocalEviction {
             discardAllEntries();
             return 0;
         }
+        if (lastCopyGuard.isObjectDamaged(matches.getFirst().entry())
+                && !isObsolete(segment)
+                && !lastCopyGuard.retainSegment(segment)) {
+            return 0;
+        }
         long freedBytes = deleteSegment(segment);
         discardStaleEntries();
         return freedBytes;
@@ -145,19 +150,30 @@ public final class LocalEviction {
     /** The entries of expired and compacted segments are gone, so the high watermark must prove that the segments have not diverged. */
     private void evictExpiredSegments() {
         RemoteLog remoteLog = replica.getRemoteLog();
-        Partition partition = replica.getImage().getPartition(replica.getPartitionId());
-        long obsoleteEndOffset = partition == null
-                ? remoteLog.logStartOffset()
-                : Math.min(remoteLog.getObsoleteEndOffset(), partition.findObsoleteEndOffset(log.getLastEpoch()));
         long limitOffset = Math.min(remoteLog.endOffset(), log.getHighWatermark());
         while (!log.getSegments().isEmpty()) {
             LocalSegment segment = log.getSegments().getFirst();
             boolean complete = segment.isClosed() || segment.getEndOffset() == remoteLog.endOffset();
-            boolean unread = segment.getEndOffset() <= obsoleteEndOffset || isCompacted(segment, remoteLog);
-            if (segment.getEndOffset() > limitOffset || !complete || !unread || deleteSegment(segment) == 0) {
+            if (segment.getEndOffset() > limitOffset || !complete) {
+                return;
+            }
+            boolean unread = isObsolete(segment)
+                    || (isCompacted(segment, remoteLog)
+                            && (!remoteLog.hasDamage(segment.getStartOffset(), segment.getEndOffset())
+                                    || lastCopyGuard.retainSegment(segment)));
+            if (!unread || deleteSegment(segment) == 0) {
                 return;
             }
         }
+    }
+
+    private boolean isObsolete(LocalSegment segment) {
+        RemoteLog remoteLog = replica.getRemoteLog();
+        Partition partition = replica.getImage().getPartition(replica.getPartitionId());
+        long obsoleteEndOffset = partition == null
+                ? remoteLog.logStartOffset()
+                : Math.min(remoteLog.getObsoleteEndOffset(), partition.findObsoleteEndOffset(log.getLastEpoch()));
+        return segment.getEndOffset() <= obsoleteEndOffset;
     }
 
     /** Compaction has not read the records that a recovery skipped or replaced, of which a late disk may hold the last copy. */
@@ -260,10 +276,5 @@ public final class LocalEviction {
             }
         }
         return -1;
-    }
-
-    private boolean isObjectDamaged(RemoteSegment entry) {
-        List<String> damagedKeys = storeHealth.getDamagedObjects();
-        return !damagedKeys.isEmpty() && damagedKeys.contains(replica.getChain().formatSegmentKey(entry));
     }
 }

@@ -1,9 +1,12 @@
 package io.tierlog.tiering.scrub;
 
+import io.netty.buffer.ByteBufUtil;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.BlockCodec;
+import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectformat.SegmentCheck;
 import io.tierlog.objectformat.SegmentFooter;
@@ -14,7 +17,9 @@ import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.upload.ObjectRepair;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -84,8 +89,15 @@ final class ObjectCheck {
         RemoteChain chain = replica.getChain();
         PageReference page = chain.findPage(offset);
         long limitOffset = page == null ? chain.remoteLog().endOffset() : page.endOffset();
-        return retryRead(limitOffset, () -> coldReads.findEntry(chain, offset))
+        return (page == null
+                        ? CompletableFuture.completedFuture(chain.remoteLog().segments())
+                        : checkPage(chain, page))
+                .thenApply(entries -> Optional.ofNullable(RemoteChain.findEntry(entries, offset)))
                 .thenCompose(entry -> {
+                    long gapEndOffset = entry.map(RemoteSegment::startOffset).orElse(limitOffset);
+                    if (offset < gapEndOffset) {
+                        reportCheck(offset, gapEndOffset, false);
+                    }
                     if (entry.isEmpty()) {
                         return CompletableFuture.completedFuture(new Progress(limitOffset));
                     }
@@ -95,6 +107,55 @@ final class ObjectCheck {
                             : enqueueCheck(chain.formatSegmentKey(entry.get()), entry.get());
                 })
                 .exceptionallyCompose(error -> skipUnlessTransient(error, limitOffset));
+    }
+
+    /** Downloads the page, because the cache would hide its damage. A damaged one is rewritten if the cache has its entries. */
+    private CompletableFuture<List<RemoteSegment>> checkPage(RemoteChain chain, PageReference page) {
+        Supplier<CompletableFuture<List<RemoteSegment>>> download = () -> retryRead(
+                page.endOffset(),
+                () -> coldReads
+                        .createObjectReader(Scrubber.CLIENT_KEY)
+                        .readObject(
+                                chain.formatPageKey(page),
+                                response -> ManifestPages.decodePage(
+                                        chain.partitionId(), page, ByteBufUtil.getBytes(response))));
+        CompletableFuture<List<RemoteSegment>> cachedEntries =
+                retryRead(page.endOffset(), () -> coldReads.loadPage(chain, page));
+        return cachedEntries.thenCompose(_ -> download.get()).exceptionallyCompose(error -> {
+            if (!StoreHealth.indicatesDamage(error) || !isCurrentPage(page)) {
+                return CompletableFuture.failedFuture(error);
+            }
+            reportCheck(page.startOffset(), page.endOffset(), true);
+            return cachedEntries
+                    .thenCompose(entries -> retryRead(
+                            page.endOffset(),
+                            () -> isCurrentPage(page)
+                                    ? objectRepair.repairPage(chain, page, entries)
+                                    : CompletableFuture.failedFuture(error)))
+                    .thenCompose(_ -> {
+                        repairedObjectCount.increment();
+                        LOG.warn(
+                                "Repaired key={} from its cached entries. The damage was: {}",
+                                chain.formatPageKey(page),
+                                Futures.unwrapCause(error).getMessage());
+                        return download.get();
+                    });
+        });
+    }
+
+    private boolean isCurrentPage(PageReference page) {
+        return !replica.isClosed()
+                && replica.getRemoteLog().pages().stream()
+                        .anyMatch(current -> current.pageId().equals(page.pageId()));
+    }
+
+    /** Repeats a report of damage until the controller has it. The next recheck repeats any other. */
+    private void reportCheck(long startOffset, long endOffset, boolean isDamaged) {
+        Futures.retryOperation(
+                replica.getEventLoop(),
+                retryPolicy.createBackoff(),
+                () -> objectRepair.reportCheck(replica, new OffsetRange(startOffset, endOffset), isDamaged),
+                _ -> isDamaged && isRetained(endOffset));
     }
 
     /** Checks of one object run in sequence, so that two of them never repair the same damage. */
@@ -120,10 +181,14 @@ final class ObjectCheck {
         ObjectReader reader = new PacedReader(entry.endOffset());
         return SegmentFooter.readCommittedFooter(reader, key, entry)
                 .thenCompose(footer -> SegmentCheck.checkContents(reader, codec, footer))
-                .thenRun(checkedObjectCount::increment);
+                .thenRun(() -> {
+                    checkedObjectCount.increment();
+                    reportCheck(entry.startOffset(), entry.endOffset(), false);
+                });
     }
 
     private CompletableFuture<Void> repairObject(String key, RemoteSegment entry, Throwable damage) {
+        reportCheck(entry.startOffset(), entry.endOffset(), true);
         return objectRepair
                 .repairObject(replica, entry, new PacedReader(entry.endOffset()))
                 .thenCompose(_ -> verifyObject(key, entry))

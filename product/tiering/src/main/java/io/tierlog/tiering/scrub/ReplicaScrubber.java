@@ -40,6 +40,8 @@ public final class ReplicaScrubber {
     private final ObjectCheck oldObjectCheck;
     private final Deque<OffsetRange> uncheckedRemoteRanges = new ArrayDeque<>();
     private final Map<String, Long> recheckNanosByKey = new HashMap<>();
+    private long nextDamagedOffset;
+    private long nextDamagePassNanos;
     private long nextNewOffset;
     private long nextNewCheckTimeMs;
     private long nextRemotePassNanos;
@@ -68,6 +70,7 @@ public final class ReplicaScrubber {
         this.oldObjectCheck = oldObjectCheck;
         this.nextRemotePassNanos = computeDeadlineNanos(config.getCheckDelay());
         this.nextLocalPassNanos = nextRemotePassNanos;
+        this.nextDamagePassNanos = clock.getMonotonicNanos();
     }
 
     /** Checks an object that any reader has found damaged. That repairs it, withdraws the report, or keeps it current. */
@@ -87,6 +90,26 @@ public final class ReplicaScrubber {
                 return newObjectCheck.checkObject(offset, Long.MAX_VALUE);
             }
         }
+        return replica.isEpochMarkerCommitted() ? recheckRecordedDamage() : null;
+    }
+
+    /** Checks the next object of {@link RemoteLog#damagedRanges}, which another process may have found. */
+    private @Nullable CompletableFuture<?> recheckRecordedDamage() {
+        RemoteLog remoteLog = replica.getRemoteLog();
+        if (remoteLog.damagedRanges().isEmpty() || !hasPassed(nextDamagePassNanos)) {
+            return null;
+        }
+        for (OffsetRange range : remoteLog.damagedRanges()) {
+            long offset =
+                    Math.max(range.startOffset(), Math.max(nextDamagedOffset, remoteLog.getRetainedStartOffset()));
+            if (offset < range.endOffset()) {
+                return newObjectCheck
+                        .checkObject(offset, Long.MAX_VALUE)
+                        .thenAccept(progress -> nextDamagedOffset = progress.nextOffset());
+            }
+        }
+        nextDamagedOffset = 0;
+        nextDamagePassNanos = computeDeadlineNanos(config.getCheckDelay());
         return null;
     }
 

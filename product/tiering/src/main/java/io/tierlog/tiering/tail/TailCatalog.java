@@ -67,6 +67,11 @@ final class TailCatalog {
         });
     }
 
+    /** Makes the next replay read the indexes again, including those that were unreadable. Thread-safe. */
+    void discardIndexes() {
+        loop.execute(indexesByStreamId::clear);
+    }
+
     private StreamIndex loadIndex(MetadataImage image, TailStream stream, PartitionId partitionId) {
         StreamIndex cached = indexesByStreamId.get(stream.streamId());
         StreamIndex index = cached != null && cached.sections.containsKey(partitionId) ? cached : new StreamIndex();

@@ -41,6 +41,11 @@ public final class TailReplayer {
     public CompletableFuture<Long> replayTail(
             EventLoop shardLoop, MetadataImage image, LocalLog log, long endOffset, IntPredicate hasCapacity) {
         CompletableFuture<Long> result = new CompletableFuture<>();
+        result.thenAccept(reachedOffset -> {
+            if (reachedOffset < endOffset) {
+                catalog.discardIndexes();
+            }
+        });
         PartitionId partitionId = log.getPartitionId();
         slots.runWithPermit(shardLoop, partitionId, 1, () -> {
             shardLoop.handleCompletion(

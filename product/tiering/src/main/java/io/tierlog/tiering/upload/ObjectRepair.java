@@ -1,7 +1,11 @@
 package io.tierlog.tiering.upload;
 
+import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.BlockCodec;
+import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.storage.LocalSegment;
@@ -9,7 +13,9 @@ import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.StoreHealth;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +57,26 @@ public final class ObjectRepair {
             watchTransfer(replica, entry, upload, transfer, TIMEOUT);
             return transfer;
         });
+    }
+
+    /** Rewrites a damaged page of the current chain from its verified {@code entries}. */
+    public CompletableFuture<Void> repairPage(RemoteChain chain, PageReference page, List<RemoteSegment> entries) {
+        ManifestPages.EncodedPage encoded =
+                ManifestPages.encodePage(chain.partitionId(), page.pageId(), page.uploaderEpoch(), entries, 0);
+        String key = chain.formatPageKey(page);
+        return encoded.reference().checksum() == page.checksum()
+                ? client.sendWrite(key, store -> store.putObject(key, ByteBuffer.wrap(encoded.content())))
+                : CompletableFuture.failedFuture(
+                        new IOException("The entries of key=%s do not encode to its committed bytes".formatted(key)));
+    }
+
+    /** Records in the metadata that {@code offsets} are damaged, so that every replica keeps its copy, or are intact again. */
+    public CompletableFuture<?> reportCheck(TieringInputs replica, OffsetRange offsets, boolean isDamaged) {
+        return isDamaged || replica.getRemoteLog().hasDamage(offsets.startOffset(), offsets.endOffset())
+                ? client.sendRequest(
+                        replica.getPartitionId(),
+                        new ControllerRequest.ReportObjectCheck(replica.getPartitionId(), offsets, isDamaged))
+                : CompletableFuture.allOf();
     }
 
     private static CompletableFuture<RemoteSegment> createMissingCopyFailure() {

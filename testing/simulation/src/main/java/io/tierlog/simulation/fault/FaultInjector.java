@@ -230,7 +230,7 @@ public final class FaultInjector {
 
     private void injectStoreErrors(SimulatedObjectStore store) {
         StoreFault fault = cluster.chooseElement(Arrays.stream(StoreFault.values())
-                .filter(value -> value != StoreFault.NONE)
+                .filter(value -> value != StoreFault.NONE && value != StoreFault.NOT_FOUND)
                 .toList());
         timer.applyTemporarily(() -> store.setFaultProbability(fault, 0.3), () -> store.setFaultProbability(fault, 0));
     }

@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -343,11 +345,135 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
                 .damageObject(key, damagesIndex ? 20 : store.getBucket().findObject(key).length - 1);
 
         eraseBrokers(false);
+        startRecovery();
+        simulation.runUntil(() -> getState().findUnreadableTail() != null);
+        assertThat(getState().findUnreadableTail())
+                .isEqualTo(new OffsetRange(intactEndOffset, getCommittedEndOffset()));
 
-        assertThat(recoverPartition().startOffset()).isEqualTo(intactEndOffset);
+        new Operator(cluster, checker)
+                .repeatUntil(
+                        "a writable leader",
+                        () -> getState().hasWritableLeader(),
+                        () -> cluster.sendToController(
+                                new ControllerRequest.RecoverPartition(partitionId, List.of(), false, true)));
+        assertThat(getRemoteLog().gaps().getLast().startOffset()).isEqualTo(intactEndOffset);
         verifyHistory();
         simulation.runFor(Duration.ofSeconds(20));
         assertThat(listTailKeys()).containsAll(keys);
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void keepsTheLastObjectWhoseIndexIsUnreadableDuringTheSealing() {
+        List<String> keys = writeTailObjects();
+        long endOffset = getCommittedEndOffset();
+        byte[] content = store.getBucket().findObject(keys.getLast()).clone();
+
+        eraseBrokers(false);
+        store.getBucket().corruptObject(keys.getLast(), 20);
+        simulation.runFor(Duration.ofSeconds(60));
+        assertThat(listTailKeys()).containsAll(keys);
+        CompletableFuture<?> refusal = new Operator(cluster, checker).sendRecovery(partitionId, false);
+        simulation.runUntil(refusal::isDone);
+        assertThat(refusal).isCompletedExceptionally();
+        assertThat(refusal.exceptionNow()).hasMessageContaining(keys.getLast());
+
+        store.getBucket().putObject(keys.getLast(), content);
+        assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void deletesAnUnreadableLastObjectOnlyAfterItsRecordsAreUploaded() {
+        List<String> keys = writeTailObjects();
+        checker.getTailCheck().damageObject(keys.getLast(), 20);
+        refuseUploads("data/");
+        leader.getNode().crash();
+        restartBroker(leader);
+        simulation.runFor(Duration.ofSeconds(60));
+        assertThat(listTailKeys()).containsAll(keys);
+
+        store.clearFaults();
+        simulation.runUntil(() -> listTailKeys().isEmpty());
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void stopsARecoveryAtAnUnreadableObjectAndKeepsItsRecordsOnceItIsBack(RepetitionInfo repetition) {
+        List<String> keys = writeTailObjects();
+        long endOffset = getCommittedEndOffset();
+        String key = keys.get(keys.size() - 2);
+        byte[] content = store.getBucket().findObject(key).clone();
+
+        eraseBrokers(false);
+        if (repetition.getCurrentRepetition() % 2 == 0) {
+            store.setFaultInjector(call -> call.key().equals(key) ? StoreFault.NOT_FOUND : StoreFault.NONE);
+        } else {
+            store.getBucket().corruptObject(key, content.length - 1);
+        }
+        startRecovery();
+        assertNever(
+                "a gap", Duration.ofSeconds(60), () -> !getRemoteLog().gaps().isEmpty());
+
+        store.clearFaults();
+        store.getBucket().putObject(key, content);
+        assertThat(recoverPartition().startOffset()).isEqualTo(endOffset);
+        verifyHistory();
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void repeatsTheReadOfAListedObjectThatTheStoreReportsAsMissing() {
+        List<String> keys = writeTailObjects();
+        long endOffset = getCommittedEndOffset();
+        String key = keys.get(keys.size() - 2);
+        AtomicLong readCount = new AtomicLong();
+
+        eraseBrokers(false);
+        store.setFaultInjector(call ->
+                call.key().equals(key) && readCount.incrementAndGet() == 1 ? StoreFault.NOT_FOUND : StoreFault.NONE);
+        startRecovery();
+        simulation.runUntil(() -> getState().hasWritableLeader());
+
+        assertThat(getRemoteLog().gaps()).extracting(OffsetRange::startOffset).containsExactly(endOffset);
+    }
+
+    @RepeatedTest(SEED_COUNT / 4)
+    void replaysTheTailObjectsAboveAHoleInTheSegments() {
+        startCluster();
+        // The invariant checker would reject the removal of objects, so it does not observe this partition.
+        partitionId = cluster.createTopic("unchecked", 1, Map.of()).getFirst();
+        producer = new SimulatedProducer(cluster, new PartitionHistory(partitionId), true);
+        producer.produceBatches(1);
+        cluster.flushPartition(partitionId, false);
+        simulation.runFor(Duration.ofSeconds(70));
+        long holeStartOffset = getRemoteLog().endOffset();
+        refuseUploads("metadata/");
+        producer.produceBatches(2);
+        simulation.runFor(RECOVERY_POINT);
+        closeSegment();
+        simulation.runFor(RECOVERY_POINT);
+        OffsetRange hole = new OffsetRange(holeStartOffset, getRemoteLog().endOffset());
+        List<String> lostKeys = new ArrayList<>(listTailKeys());
+        lostKeys.add(ObjectKeys.formatSegmentKey(
+                cluster.getImage().clusterId(),
+                partitionId,
+                getRemoteLog().segments().getLast()));
+        producer.produceBatches(2);
+        closeSegment();
+        producer.produceBatches(2);
+        simulation.runFor(RECOVERY_POINT);
+        long endOffset = getLog(cluster.getBroker(getState().leaderId())).getEndOffset();
+
+        lostKeys.forEach(store.getBucket()::removeObject);
+        store.clearFaults();
+        eraseBrokers(true);
+
+        new Operator(cluster, checker)
+                .repeatUntil(
+                        "a writable leader",
+                        () -> getState().hasWritableLeader(),
+                        () -> cluster.sendToController(new ControllerRequest.RecoverPartition(partitionId)));
+
+        assertThat(getRemoteLog().gaps()).hasSize(2).startsWith(hole);
+        assertThat(getRemoteLog().gaps().getLast().startOffset()).isEqualTo(endOffset);
     }
 
     @RepeatedTest(2)
@@ -433,6 +559,28 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
 
         simulation.runUntil(producer::isIdle);
         assertThat(producer.getAcknowledgedBatchCount()).isEqualTo(acknowledgedCount + 1);
+    }
+
+    /** Writes at least three tail objects with remotely acknowledged records, and returns their keys. */
+    private List<String> writeTailObjects() {
+        startWithRemoteAcknowledgements();
+        for (int index = 0; index < 3; index++) {
+            producer.produceBatches(1);
+        }
+        checker.getTailCheck()
+                .checkAcknowledgement(partitionId, checker.getCommits(partitionId), getCommittedEndOffset());
+        return listTailKeys();
+    }
+
+    /** Sends {@code partition recover} until the controller has accepted it once. */
+    private void startRecovery() {
+        simulation.runUntil(() -> getState().readOnly());
+        Operator operator = new Operator(cluster, checker);
+        AtomicBoolean isAccepted = new AtomicBoolean();
+        operator.repeatUntil(
+                "a recovery",
+                isAccepted::get,
+                () -> operator.sendRecovery(partitionId, false).thenRun(() -> isAccepted.set(true)));
     }
 
     private void startWithRemoteAcknowledgements() {

@@ -1,13 +1,9 @@
-package io.tierlog.replication.copies;
+package io.tierlog.storage;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
 import io.tierlog.common.io.Worker;
-import io.tierlog.storage.LocalLog;
-import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.SegmentReader;
-import io.tierlog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,13 +41,12 @@ public final class RetainedCopies {
     }
 
     /**
-     * Durably copies the irreplaceable segments of a log, which must not change until the future completes. Called on the
+     * Durably copies {@code segments}, which must not change until the future completes. Called on the
      * log's event loop. The future is already complete if there is nothing to copy.
      */
-    public CompletableFuture<?> retainSegments(LogComparison comparison) {
-        LocalLog log = comparison.log();
+    public CompletableFuture<?> retainSegments(LocalLog log, List<LocalSegment> segments) {
         List<CompletableFuture<?>> copies = new ArrayList<>();
-        for (LocalSegment segment : comparison.listIrreplaceableSegments()) {
+        for (LocalSegment segment : segments) {
             Path source = segment.getPath();
             long sizeBytes = segment.getSizeBytes();
             Path target = directory
