@@ -15,4 +15,4 @@ the recorded gaps. Local segments that a replay replaces are first copied to `re
 
 **Cost.** A recovery with a damaged tail object takes two commands.
 
-**What remains.** The confirmed gap includes the intact tail objects after the unreadable one, which stay in the bucket.
+**What remains.** The confirmed gap includes the intact tail objects after the unreadable one, whose records are [only exportable](bug-purge-waits-for-skipped-tail.md).

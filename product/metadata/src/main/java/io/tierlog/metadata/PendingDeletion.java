@@ -18,6 +18,13 @@ public record PendingDeletion(
 
     /** The segments listed in {@code page} whose end offset is in {@code (afterOffset, throughOffset]}, without the page. */
     public record PageEntries(PageReference page, long afterOffset, long throughOffset) implements Target {
+        /** Returns whether {@code object} is a segment that starts in the removed part of the page. */
+        public boolean mayIncludeObject(OpenUpload object) {
+            return object.kind() != OpenUpload.Kind.MANIFEST_PAGE
+                    && page.startOffset() <= object.startOffset()
+                    && object.startOffset() < Math.min(throughOffset, page.endOffset());
+        }
+
         public boolean includesSegment(RemoteSegment segment) {
             return afterOffset < segment.endOffset() && segment.endOffset() <= throughOffset;
         }

@@ -13,9 +13,12 @@ public record TailExtent(PartitionId partitionId, long startOffset, LogPosition 
             return true;
         }
         RemoteLog log = partition.remoteLog();
-        return end.endOffset() <= log.endOffset()
-                && log.listLostRanges().stream()
-                        .noneMatch(gap -> gap.startOffset() < end.endOffset() && startOffset < gap.endOffset());
+        return end.endOffset() <= log.endOffset() && !overlapsLostRange(log);
+    }
+
+    public boolean overlapsLostRange(RemoteLog log) {
+        return log.listLostRanges().stream()
+                .anyMatch(gap -> gap.startOffset() < end.endOffset() && startOffset < gap.endOffset());
     }
 
     /** Returns the exclusive offset up to which {@code extents}, in the order of their start offsets, have no hole from {@code startOffset} on. */

@@ -1,8 +1,10 @@
 package io.tierlog.objectstore;
 
+import io.tierlog.objectstore.ObjectStore.ObjectSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Listings that are small enough to be held whole. */
@@ -11,16 +13,27 @@ public final class ObjectListings {
 
     /** Returns every key with {@code prefix}, in key order. No call is retried. */
     public static CompletableFuture<List<String>> listKeys(ObjectStore store, String prefix) {
-        return listRemainingKeys(store, prefix, null, new ArrayList<>());
+        return listObjects(store, prefix, _ -> true)
+                .thenApply(objects -> objects.stream().map(ObjectSummary::key).toList());
     }
 
-    private static CompletableFuture<List<String>> listRemainingKeys(
-            ObjectStore store, String prefix, @Nullable String continuationToken, List<String> keys) {
+    /** Returns the objects with {@code prefix} that satisfy {@code filter}, in key order. No call is retried. */
+    public static CompletableFuture<List<ObjectSummary>> listObjects(
+            ObjectStore store, String prefix, Predicate<ObjectSummary> filter) {
+        return listRemainingObjects(store, prefix, filter, null, new ArrayList<>());
+    }
+
+    private static CompletableFuture<List<ObjectSummary>> listRemainingObjects(
+            ObjectStore store,
+            String prefix,
+            Predicate<ObjectSummary> filter,
+            @Nullable String continuationToken,
+            List<ObjectSummary> objects) {
         return store.listObjects(prefix, continuationToken).thenCompose(page -> {
-            page.objects().forEach(object -> keys.add(object.key()));
+            page.objects().stream().filter(filter).forEach(objects::add);
             return page.continuationToken() == null
-                    ? CompletableFuture.completedFuture(keys)
-                    : listRemainingKeys(store, prefix, page.continuationToken(), keys);
+                    ? CompletableFuture.completedFuture(objects)
+                    : listRemainingObjects(store, prefix, filter, page.continuationToken(), objects);
         });
     }
 }

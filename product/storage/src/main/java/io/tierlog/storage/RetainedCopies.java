@@ -5,6 +5,7 @@ import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
 import io.tierlog.common.io.Worker;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class RetainedCopies {
     private static final Logger LOG = LoggerFactory.getLogger(RetainedCopies.class);
+
+    private interface BatchSource {
+        void writeBatches(DiskFile output) throws IOException;
+    }
 
     private final Disk disk;
     private final Worker worker;
@@ -49,35 +54,39 @@ public final class RetainedCopies {
         for (LocalSegment segment : segments) {
             Path source = segment.getPath();
             long sizeBytes = segment.getSizeBytes();
-            Path target = directory
-                    .resolve(log.getPartitionId().toString())
-                    .resolve("%020d-%d.log".formatted(segment.getStartOffset(), segment.getEpoch()));
-            // Opening a segment writes its cached batches to the file.
+            Path target = resolveFile(log.getPartitionId(), segment.getStartOffset(), segment.getEpoch());
+            // Opening a segment writes its cached batches to the file. The bytes are copied unverified, since a damaged
+            // segment still has intact batches.
             copies.add(log.openSegment(segment, segment.getEndOffset())
-                    .thenCompose(reader -> worker.submit(() -> copyFile(reader, source, sizeBytes, target))));
+                    .thenCompose(reader -> worker.submit(() -> disk.exists(source)
+                            ? copyFile(reader::copyUnverifiedBatches, sizeBytes, target)
+                            : target)));
         }
         return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Copies the bytes unverified, since a damaged segment still has intact batches. */
-    private Path copyFile(SegmentReader reader, Path source, long sizeBytes, Path target) throws IOException {
+    /** Durably stores {@code batches}, which start at {@code startOffset} and have one {@code epoch}. */
+    public CompletableFuture<?> retainBatches(
+            PartitionId partitionId, long startOffset, int epoch, ByteBuffer batches) {
+        return worker.submit(() -> copyFile(
+                output -> output.write(batches, 0), batches.remaining(), resolveFile(partitionId, startOffset, epoch)));
+    }
+
+    private Path resolveFile(PartitionId partitionId, long startOffset, int epoch) {
+        return directory.resolve(partitionId.toString()).resolve("%020d-%d.log".formatted(startOffset, epoch));
+    }
+
+    private Path copyFile(BatchSource source, long sizeBytes, Path target) throws IOException {
         Path targetDirectory = Objects.requireNonNull(target.getParent());
-        if (!disk.exists(source)) {
-            return target;
-        }
         if (!disk.exists(target) || disk.getFileSize(target) < sizeBytes) {
             disk.createDirectoriesDurably(directory);
             disk.createDirectoriesDurably(targetDirectory);
             Path temporaryPath = target.resolveSibling(target.getFileName() + ".tmp");
             try {
-                long copyBytes = writeCopy(reader, temporaryPath);
+                long copyBytes = writeCopy(source, temporaryPath);
                 if (!disk.exists(target) || disk.getFileSize(target) < copyBytes) {
                     disk.rename(temporaryPath, target);
-                    LOG.warn(
-                            "Retained {} bytes of {} as {}: they may be the last copy of their records",
-                            copyBytes,
-                            source,
-                            target);
+                    LOG.warn("Retained {} bytes as {}: they may be the last copy of their records", copyBytes, target);
                 }
             } finally {
                 disk.delete(temporaryPath);
@@ -87,10 +96,10 @@ public final class RetainedCopies {
         return target;
     }
 
-    private long writeCopy(SegmentReader reader, Path target) throws IOException {
+    private long writeCopy(BatchSource source, Path target) throws IOException {
         try (DiskFile output = disk.openFile(target, Disk.Mode.WRITE)) {
             output.truncate(0);
-            reader.copyUnverifiedBatches(output);
+            source.writeBatches(output);
             output.sync();
             return output.getSize();
         }

@@ -27,14 +27,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Executes queued deletions on the store, with a bounded number of calls in flight. Thread-safe. */
 final class ObjectDeleter {
     static final int MAX_KEYS_PER_CALL = 1000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(ObjectDeleter.class);
     private static final int CONCURRENCY = 8;
 
     private final ObjectStore store;
@@ -57,16 +54,18 @@ final class ObjectDeleter {
     CompletableFuture<SortedMap<Long, String>> deleteObjects(List<PendingDeletion> deletions) {
         SortedMap<Long, String> failures = new ConcurrentSkipListMap<>();
         Queue<PendingDeletion> remaining = new ConcurrentLinkedQueue<>(deletions);
+        MissingPageSearch search = new MissingPageSearch(store, clusterId, deletions);
         // Multipart uploads are aborted first, because one that completes later would create the object again.
         return CompletableFuture.allOf(IntStream.range(0, CONCURRENCY)
-                        .mapToObj(_ -> runPreparations(remaining, failures))
+                        .mapToObj(_ -> runPreparations(remaining, search, failures))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> deleteSingleObjects(deletions, failures))
                 .thenApply(_ -> failures);
     }
 
     /** Takes deletions from {@code remaining} one by one, and does the part of each that cannot be batched. */
-    private CompletableFuture<Void> runPreparations(Queue<PendingDeletion> remaining, Map<Long, String> failures) {
+    private CompletableFuture<Void> runPreparations(
+            Queue<PendingDeletion> remaining, MissingPageSearch search, Map<Long, String> failures) {
         PendingDeletion deletion;
         do {
             deletion = remaining.poll();
@@ -80,11 +79,11 @@ final class ObjectDeleter {
         CompletableFuture<Void> preparation = switch (deletion.target()) {
             case PendingDeletion.SingleObject(OpenUpload object) ->
                 abortMultipartUploads(ObjectKeys.formatKey(clusterId, deletion.partitionId(), object));
-            case PendingDeletion.PageEntries entries -> deletePageEntries(deletionId, deletion.partitionId(), entries);
+            case PendingDeletion.PageEntries entries -> deletePageEntries(deletion, entries, search);
         };
         return preparation
                 .handle((_, error) -> error == null || recordFailure(failures, deletionId, error))
-                .thenCompose(_ -> runPreparations(remaining, failures));
+                .thenCompose(_ -> runPreparations(remaining, search, failures));
     }
 
     private CompletableFuture<Void> abortMultipartUploads(String key) {
@@ -94,30 +93,25 @@ final class ObjectDeleter {
     }
 
     private CompletableFuture<Void> deletePageEntries(
-            long deletionId, PartitionId partitionId, PendingDeletion.PageEntries entries) {
+            PendingDeletion deletion, PendingDeletion.PageEntries entries, MissingPageSearch search) {
+        PartitionId partitionId = deletion.partitionId();
         String pageKey = ObjectKeys.formatPageKey(clusterId, partitionId, entries.page());
         return store.getObject(pageKey)
-                .thenApply(content -> decodePage(partitionId, entries.page(), content))
-                .exceptionallyCompose(error -> {
-                    if (error.getCause() instanceof ObjectStoreException failure
-                            && failure.getReason() == ObjectStoreException.Reason.NOT_FOUND) {
-                        LOG.warn(
-                                "The manifest page {} is missing; any segments that it listed stay in the bucket",
-                                pageKey);
-                        return CompletableFuture.completedFuture(List.of());
-                    }
-                    return CompletableFuture.failedFuture(error);
-                })
-                .thenCompose(segments -> deleteRemainingKeys(
-                        deletionId,
-                        segments.stream()
+                .thenCompose(content -> deleteRemainingKeys(
+                        deletion.deletionId(),
+                        decodePage(partitionId, entries.page(), content).stream()
                                 .filter(entries::includesSegment)
                                 .map(segment -> ObjectKeys.formatSegmentKey(clusterId, partitionId, segment))
-                                .toList()));
+                                .toList(),
+                        deletedEntryIndexes.computeIfAbsent(deletion.deletionId(), _ -> new BitSet())))
+                .exceptionallyCompose(error -> ObjectStoreException.hasReason(
+                                Futures.unwrapCause(error), ObjectStoreException.Reason.NOT_FOUND)
+                        ? search.findSegmentKeys(deletion, entries, pageKey)
+                                .thenCompose(keys -> deleteRemainingKeys(deletion.deletionId(), keys, new BitSet()))
+                        : CompletableFuture.failedFuture(error));
     }
 
-    private CompletableFuture<Void> deleteRemainingKeys(long deletionId, List<String> keys) {
-        BitSet deletedIndexes = deletedEntryIndexes.computeIfAbsent(deletionId, _ -> new BitSet());
+    private CompletableFuture<Void> deleteRemainingKeys(long deletionId, List<String> keys, BitSet deletedIndexes) {
         CompletableFuture<Void> calls = CompletableFuture.allOf();
         for (List<Integer> indexes : IntStream.range(0, keys.size())
                 .filter(index -> !deletedIndexes.get(index))

@@ -34,6 +34,11 @@ public record ScrubConfig(long bytesPerSecond, Duration interval) {
         return limitInterval(Duration.ofSeconds(10));
     }
 
+    /** Returns how often it looks for damage that a read has found, which protects no other replica's copy until it is checked. */
+    Duration getDamagePollInterval() {
+        return limitInterval(Duration.ofSeconds(1));
+    }
+
     private Duration limitInterval(Duration maximum) {
         return interval.compareTo(maximum) < 0 ? interval : maximum;
     }

@@ -20,7 +20,7 @@ final class ScrubLoop {
     }
 
     private final EventLoop loop;
-    private final ScrubConfig config;
+    private final Duration pollInterval;
     private final RetryPolicy retryPolicy;
     private final Collection<? extends ScrubbedReplica> replicas;
     private final BooleanSupplier isSuspended;
@@ -30,13 +30,13 @@ final class ScrubLoop {
 
     ScrubLoop(
             EventLoop loop,
-            ScrubConfig config,
+            Duration pollInterval,
             RetryPolicy retryPolicy,
             Collection<? extends ScrubbedReplica> replicas,
             BooleanSupplier isSuspended,
             Check check) {
         this.loop = loop;
-        this.config = config;
+        this.pollInterval = pollInterval;
         this.retryPolicy = retryPolicy;
         this.replicas = replicas;
         this.isSuspended = isSuspended;
@@ -44,7 +44,7 @@ final class ScrubLoop {
     }
 
     void scheduleRound() {
-        loop.schedule(roundHadWork ? Duration.ZERO : config.getPollInterval(), () -> {
+        loop.schedule(roundHadWork ? Duration.ZERO : pollInterval, () -> {
             roundHadWork = false;
             remainingReplicas.addAll(replicas);
             startNextCheck();
@@ -64,7 +64,7 @@ final class ScrubLoop {
                 roundHadWork = true;
                 loop.handleCompletion(result, _ -> startNextCheck(), error -> {
                     retryPolicy.recordFailure("A background check", replica.getPartitionId(), error);
-                    loop.schedule(config.getPollInterval(), this::startNextCheck);
+                    loop.schedule(pollInterval, this::startNextCheck);
                 });
                 return;
             }

@@ -103,24 +103,30 @@ public final class Scrubber {
         }
         BooleanSupplier never = () -> false;
         Stream.of(
-                        new ScrubLoop(loop, config, retryPolicy, replicas, never, ReplicaScrubber::recheckDamage),
                         new ScrubLoop(
                                 loop,
-                                config,
+                                config.getDamagePollInterval(),
+                                retryPolicy,
+                                replicas,
+                                never,
+                                ReplicaScrubber::recheckDamage),
+                        new ScrubLoop(
+                                loop,
+                                config.getPollInterval(),
                                 retryPolicy,
                                 replicas,
                                 hasUploadPriority,
                                 ReplicaScrubber::checkNewObject),
                         new ScrubLoop(
                                 loop,
-                                config,
+                                config.getPollInterval(),
                                 retryPolicy,
                                 replicas,
                                 hasUploadPriority,
                                 ReplicaScrubber::checkOldObject),
                         new ScrubLoop(
                                 loop,
-                                config,
+                                config.getPollInterval(),
                                 retryPolicy,
                                 replicas,
                                 hasUploadPriority,

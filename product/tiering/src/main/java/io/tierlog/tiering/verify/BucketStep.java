@@ -189,13 +189,8 @@ final class BucketStep {
         boolean isQueuedForDeletion(ObjectKeys.ParsedKey parsed) {
             OpenUpload object = parsed.upload();
             return queuedObjects.contains(object)
-                    || (object.kind() != OpenUpload.Kind.MANIFEST_PAGE
-                            && queuedEntries.getOrDefault(parsed.partitionId(), List.of()).stream()
-                                    .anyMatch(entries -> entries.page().startOffset() <= object.startOffset()
-                                            && object.startOffset()
-                                                    < Math.min(
-                                                            entries.throughOffset(),
-                                                            entries.page().endOffset())));
+                    || queuedEntries.getOrDefault(parsed.partitionId(), List.of()).stream()
+                            .anyMatch(entries -> entries.mayIncludeObject(object));
         }
     }
 }

@@ -122,6 +122,19 @@ class BucketJobsTest {
     }
 
     @Test
+    void deletesExactlyTheExpiredSegmentsOfAMissingPage() {
+        List<String> keys = commitSegments(4);
+        commitPage(3);
+        bucket.removeObject(ObjectKeys.formatPageKey(
+                clusterId, partitionId, getPartition().remoteLog().pages().getFirst()));
+
+        expireSegments(3);
+        simulation.runUntil(() -> cluster.getImage().deletionQueue().deletions().isEmpty(), Duration.ofMinutes(2));
+
+        assertThat(listDataKeys()).containsExactly(keys.getLast());
+    }
+
+    @Test
     void removesLatePutOfAbortedKeySoonAndOnceMoreMuchLater() {
         String key = beginUpload();
         cluster.brokers.get(1).node.crash();
@@ -243,7 +256,7 @@ class BucketJobsTest {
         cluster.brokers.values().forEach(broker -> broker.node.crash());
         cluster.brokers.clear();
         cluster.brokers.put(1, cluster.startBroker(1, simulation.createNode("replacement"), true));
-        simulation.runUntil(() -> getPartition().state().readOnly());
+        simulation.runUntil(() -> getPartition().state().readOnly() && cluster.brokers.get(1).brokerEpoch >= 0);
 
         store.setOutage(true);
         cluster.sendRequest(new ControllerRequest.ReportLog(

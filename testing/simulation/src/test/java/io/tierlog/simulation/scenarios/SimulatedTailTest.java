@@ -334,10 +334,12 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         simulation.runFor(RECOVERY_POINT);
         long intactEndOffset = getCommittedEndOffset();
         int intactCount = listTailKeys().size();
-        for (int index = 0; index < 2; index++) {
-            producer.produceBatches(1);
-            simulation.runFor(RECOVERY_POINT);
-        }
+        producer.produceBatches(1);
+        simulation.runFor(RECOVERY_POINT);
+        long successorOffset = getCommittedEndOffset();
+        producer.produceBatches(1);
+        simulation.runFor(RECOVERY_POINT);
+        OffsetRange successorOffsets = new OffsetRange(successorOffset, getCommittedEndOffset());
         List<String> keys = listTailKeys();
         String key = keys.get(intactCount);
         boolean damagesIndex = repetition.getCurrentRepetition() % 2 == 0;
@@ -358,8 +360,9 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
                                 new ControllerRequest.RecoverPartition(partitionId, List.of(), false, true)));
         assertThat(getRemoteLog().gaps().getLast().startOffset()).isEqualTo(intactEndOffset);
         verifyHistory();
-        simulation.runFor(Duration.ofSeconds(20));
-        assertThat(listTailKeys()).containsAll(keys);
+        simulation.runUntil(() -> listTailKeys().isEmpty());
+        checker.getSurvivalCheck().addSkippedCopies(partitionId, successorOffsets);
+        checker.getSurvivalCheck().checkRecovery();
     }
 
     @RepeatedTest(SEED_COUNT / 4)
