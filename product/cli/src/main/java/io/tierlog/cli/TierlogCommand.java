@@ -1,5 +1,6 @@
 package io.tierlog.cli;
 
+import java.util.stream.Stream;
 import io.tierlog.cli.client.AclCommand;
 import io.tierlog.cli.client.ConsumeCommand;
 import io.tierlog.cli.client.GroupCommand;
@@ -86,7 +87,11 @@ public final class TierlogCommand {
             // The stock client logs every retry. A command reports the final error itself.
             LoggingConfigurator.disableLogger("org.apache.kafka");
         }
-        System.exit(createCommandLine(arguments).execute(arguments));
+        CommandLine commandLine = createCommandLine(arguments);
+        // The JVM decodes arguments in the locale's encoding, and gives U+FFFD for other bytes.
+        System.exit(Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))
+                ? reportWrongUsage(new ParameterException(commandLine, "An argument has bytes that the locale cannot decode; pass UTF-8, and set LC_ALL=C.UTF-8"))
+                : commandLine.execute(arguments));
     }
 
     /** Returns the parser for {@code arguments}. If they name a subcommand, it omits the others, which take 0.2 s to inspect. */

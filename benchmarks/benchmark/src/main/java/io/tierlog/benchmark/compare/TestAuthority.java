@@ -1,5 +1,6 @@
 package io.tierlog.benchmark.compare;
 
+import java.util.function.UnaryOperator;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tierlog.common.config.SecurityConfig;
@@ -31,9 +32,13 @@ public final class TestAuthority {
 
     /** Writes or replaces the certificate of {@code CN=name}, which is valid for loopback, and its key. */
     public SecurityConfig.TlsFiles issueCertificate(String name) throws IOException {
-        X509Bundle bundle = buildBundle(() -> createBuilder("CN=" + name)
+        return issueCertificate(name, builder -> builder.addSanDnsName("localhost"));
+    }
+
+    /** Like {@link #issueCertificate(String)}, for the loopback address and with the changes of {@code customizer}. */
+    public SecurityConfig.TlsFiles issueCertificate(String name, UnaryOperator<CertificateBuilder> customizer) throws IOException {
+        X509Bundle bundle = buildBundle(() -> customizer.apply(createBuilder("CN=" + name))
                 .addSanIpAddress("127.0.0.1")
-                .addSanDnsName("localhost")
                 .buildIssuedBy(authority));
         return new SecurityConfig.TlsFiles(
                 replaceFile(name + ".pem", bundle.getCertificatePEM()),

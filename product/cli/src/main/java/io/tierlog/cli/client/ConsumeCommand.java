@@ -1,5 +1,6 @@
 package io.tierlog.cli.client;
 
+import java.util.stream.IntStream;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import java.io.BufferedOutputStream;
@@ -93,6 +94,8 @@ public final class ConsumeCommand extends ClientCommand {
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         // Closing the consumer waits for the fetch in flight.
         properties.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) POLL_TIMEOUT.toMillis());
+        properties.putIfAbsent(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 5000);
         if (group != null) {
             properties.put(ConsumerConfig.GROUP_ID_CONFIG, group);
         }
@@ -103,25 +106,72 @@ public final class ConsumeCommand extends ClientCommand {
             consumer.assign(partitions);
             OffsetLookup lookup = new OffsetLookup(admin, createOperatorClient());
             Map<TopicPartition, Long> endOffsets = lookup.listReadableEnds(partitions, this::printMessage);
-            position.resolveOffsets(lookup, endOffsets).forEach(consumer::seek);
-            if (group != null) {
-                consumer.committed(Set.copyOf(partitions)).forEach((partition, commit) -> {
-                    if (commit != null) {
-                        consumer.seek(partition, commit);
-                    }
-                });
-            }
-
+            Map<TopicPartition, Long> startOffsets = position.resolveOffsets(lookup, endOffsets);
+            skipToTimestamp(consumer, position, startOffsets, endOffsets);
             if (follow) {
                 endOffsets.replaceAll((_, _) -> Long.MAX_VALUE);
             } else if (endPosition != null) {
-                endOffsets.putAll(endPosition.resolveEndOffsets(lookup, endOffsets));
+                Map<TopicPartition, Long> limitOffsets = endPosition.resolveEndOffsets(lookup, endOffsets);
+                skipToTimestamp(consumer, endPosition, limitOffsets, endOffsets);
+                endOffsets.putAll(limitOffsets);
             }
+            startOffsets.forEach(consumer::seek);
+            seekToCommits(consumer, partitions);
             // Unlike System.out, this stream reports a closed pipe, which ends the command.
             var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
             try (var printer = new RecordPrinter(output, beginStreamedResult(), keySeparator, printPositions)) {
                 printRecords(consumer, endOffsets, printer);
             }
+        }
+    }
+
+    /** ListOffsets also matches transaction markers, so this moves {@code offsets} on to the first record at or after a time. */
+    private void skipToTimestamp(KafkaConsumer<byte[], byte[]> consumer, StartPosition target, Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> endOffsets) {
+        if (target.timestamp() < 0) {
+            return;
+        }
+        offsets.forEach(consumer::seek);
+        endOffsets.forEach((partition, endOffset) -> offsets.merge(partition, endOffset, Math::max));
+        Map<TopicPartition, Long> searchEnds = new HashMap<>(endOffsets);
+        long lastProgressNanos = System.nanoTime();
+        while (pauseFinishedPartitions(consumer, searchEnds)) {
+            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+                lastProgressNanos = System.nanoTime();
+                if (record.timestamp() >= target.timestamp()) {
+                    TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+                    offsets.merge(partition, record.offset(), Math::min);
+                    searchEnds.put(partition, record.offset());
+                }
+            }
+            checkProgress(lastProgressNanos, searchEnds.keySet());
+        }
+        consumer.resume(offsets.keySet());
+    }
+
+    private void seekToCommits(KafkaConsumer<?, ?> consumer, List<TopicPartition> partitions) {
+        if (group != null) {
+            consumer.committed(Set.copyOf(partitions)).forEach((partition, commit) -> {
+                if (commit != null) {
+                    consumer.seek(partition, commit);
+                }
+            });
+        }
+    }
+
+    private void assignAddedPartitions(KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> endOffsets) {
+        List<TopicPartition> addedPartitions = IntStream.range(endOffsets.size(), consumer.partitionsFor(selection.topic).size())
+                .mapToObj(index -> new TopicPartition(selection.topic, index)).toList();
+        if (!addedPartitions.isEmpty()) {
+            addedPartitions.forEach(partition -> endOffsets.put(partition, Long.MAX_VALUE));
+            consumer.assign(endOffsets.keySet());
+            consumer.seekToBeginning(addedPartitions);
+            seekToCommits(consumer, addedPartitions);
+        }
+    }
+
+    private void checkProgress(long lastProgressNanos, Set<TopicPartition> partitions) {
+        if (System.nanoTime() - lastProgressNanos > TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
+            throw new CommandException("No record of %s arrived for %d s; check 'tierlog status', and whether a transaction is open".formatted(partitions, timeoutSeconds));
         }
     }
 
@@ -149,9 +199,11 @@ public final class ConsumeCommand extends ClientCommand {
                     consumer.commitSync(commits);
                 }
                 lastProgressNanos = System.nanoTime();
-            } else if (!follow && System.nanoTime() - lastProgressNanos > TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
-                throw new CommandException("No record of %s arrived for %d s; check 'tierlog status'"
-                        .formatted(endOffsets.keySet(), timeoutSeconds));
+            } else if (!follow) {
+                checkProgress(lastProgressNanos, endOffsets.keySet());
+            }
+            if (follow && selection.partitionIndex == null) {
+                assignAddedPartitions(consumer, endOffsets);
             }
         }
     }

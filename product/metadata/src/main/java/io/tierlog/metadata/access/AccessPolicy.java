@@ -31,6 +31,7 @@ public final class AccessPolicy {
     private final ClusterSecret secret;
     private final Set<String> superUsers;
     private final WriterIndex writers = new WriterIndex();
+    private final SubjectIndex subjects = new SubjectIndex();
     private final Map<ScramMechanism, ScramCredential> nodeCredentials = new EnumMap<>(ScramMechanism.class);
 
     private volatile Consumer<AuditAction> denialListener = _ -> {};
@@ -130,7 +131,7 @@ public final class AccessPolicy {
         String principal = PRINCIPAL_PREFIX + userName;
         return isSuperUser(principal)
                 ? Permissions.createUnrestricted(principal, host)
-                : new Permissions(access.acls(), writers, principal, host, denialListener);
+                : new Permissions(access.acls(), writers, subjects, principal, host, denialListener);
     }
 
     private @Nullable ScramCredential findCredential(AccessControl access, String userName, ScramMechanism mechanism) {

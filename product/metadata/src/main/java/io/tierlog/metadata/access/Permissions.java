@@ -35,6 +35,7 @@ public final class Permissions {
     private final @Nullable NavigableSet<AclEntry> acls;
     private final WriterIndex writers;
     private final String principal;
+    private final List<String> matchingPrincipals;
     private final String host;
     private final Consumer<AuditAction> denialListener;
     private final Map<String, Integer> operationsByTopic = new ConcurrentHashMap<>();
@@ -42,6 +43,7 @@ public final class Permissions {
     Permissions(
             @Nullable NavigableSet<AclEntry> acls,
             WriterIndex writers,
+ SubjectIndex subjects,
             String principal,
             String host,
             Consumer<AuditAction> denialListener) {
@@ -49,12 +51,13 @@ public final class Permissions {
         this.acls = acls;
         this.writers = writers;
         this.principal = principal;
+ this.matchingPrincipals = acls == null ? List.of() : Stream.concat(subjects.listSpellings(acls, principal).stream(), Stream.of(WILDCARD_PRINCIPAL)).toList();
         this.host = host;
     }
 
     /** For super users, and for every client of a cluster without authentication. */
     public static Permissions createUnrestricted(String principal, String host) {
-        return new Permissions(null, new WriterIndex(), principal, host, _ -> {});
+        return new Permissions(null, new WriterIndex(), new SubjectIndex(), principal, host, _ -> {});
     }
 
     public Requester getRequester() {
@@ -110,7 +113,7 @@ public final class Permissions {
     public boolean allowsWritingSomeTopic() {
         NavigableSet<AclEntry> entries = acls;
         return entries == null
-                || Stream.of(principal, WILDCARD_PRINCIPAL)
+                || matchingPrincipals.stream()
                         .flatMap(candidate -> writers.findBindings(entries, candidate).stream())
                         .filter(this::matchesHost)
                         .anyMatch(this::isEffectiveForWriting);
@@ -226,7 +229,7 @@ public final class Permissions {
             PatternType pattern,
             String name,
             List<AclEntry> bindings) {
-        for (String candidate : List.of(principal, WILDCARD_PRINCIPAL)) {
+        for (String candidate : matchingPrincipals) {
             AclEntry end = AclEntry.createLowerBound(type, pattern, name, candidate + "\0");
             for (AclEntry acl = entries.ceiling(AclEntry.createLowerBound(type, pattern, name, candidate));
                     acl != null && acl.compareTo(end) < 0;

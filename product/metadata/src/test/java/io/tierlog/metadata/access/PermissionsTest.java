@@ -44,7 +44,7 @@ class PermissionsTest {
     private static boolean allowsReading(String topicName, PatternType pattern, String resourceName) {
         AclEntry acl = new AclEntry(
                 ResourceType.TOPIC, pattern, resourceName, PRINCIPAL, "*", AclOperation.READ, AclPermissionType.ALLOW);
-        return new Permissions(new TreeSet<>(Set.of(acl)), new WriterIndex(), PRINCIPAL, HOST, _ -> {})
+        return new Permissions(new TreeSet<>(Set.of(acl)), new WriterIndex(), new SubjectIndex(), PRINCIPAL, HOST, _ -> {})
                 .allowsTopic(topicName, AclOperation.READ);
     }
 
@@ -56,7 +56,7 @@ class PermissionsTest {
             NavigableSet<AclEntry> acls = Stream.generate(this::createBinding)
                     .limit(random.nextInt(60))
                     .collect(Collectors.toCollection(TreeSet::new));
-            Permissions permissions = new Permissions(acls, writers, PRINCIPAL, HOST, _ -> {});
+            Permissions permissions = new Permissions(acls, writers, new SubjectIndex(), PRINCIPAL, HOST, _ -> {});
             String name = createName(5);
             for (AclOperation operation : OPERATIONS) {
                 boolean expected = isAllowed(acls, ResourceType.TOPIC, name, operation);

@@ -1,5 +1,7 @@
 package io.tierlog.runtime.security;
 
+import java.security.cert.X509Certificate;
+import java.security.cert.CertificateException;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.SecurityConfig;
@@ -22,7 +24,7 @@ public final class TlsIdentitySource {
 
     private final SecurityConfig.TlsFiles files;
     private volatile TlsIdentity identity;
-    /** The content that was parsed last, successfully or not. Owned by the worker, like {@link #lastFailure}. */
+    /** The content of {@link #identity}. Owned by the worker, like {@link #lastFailure}. */
     private byte[][] contents;
 
     private String lastFailure = "";
@@ -63,8 +65,12 @@ public final class TlsIdentitySource {
         try {
             byte[][] newContents = readContents(files);
             if (!Arrays.deepEquals(newContents, contents)) {
+                TlsIdentity newIdentity = parseContents(files, newContents);
+                if (!newIdentity.certificate().equals(identity.certificate())) {
+                    requireValidity(newIdentity.certificate());
+                }
+                identity = newIdentity;
                 contents = newContents;
-                identity = parseContents(files, newContents);
                 lastFailure = "";
                 LOG.info(
                         "Reloaded the TLS files: serialNumber={}, notAfter={}",
@@ -77,6 +83,14 @@ public final class TlsIdentitySource {
                 lastFailure = failure;
                 LOG.warn("Keeping the previous certificate: {}", failure);
             }
+        }
+    }
+
+    private void requireValidity(X509Certificate certificate) {
+        try {
+            certificate.checkValidity();
+        } catch (CertificateException e) {
+            throw new ConfigException("tls.certificate.file=%s is outside its validity period: %s".formatted(files.certificateFile(), e.getMessage()), e);
         }
     }
 

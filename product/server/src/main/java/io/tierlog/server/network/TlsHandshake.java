@@ -1,5 +1,9 @@
 package io.tierlog.server.network;
 
+import java.util.stream.IntStream;
+import java.security.cert.X509Certificate;
+import java.security.cert.Certificate;
+import javax.net.ssl.SSLSession;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -90,6 +94,13 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (!complete && event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+            if (hasExpiredCertificate(session)) {
+                session.invalidate();
+                loop.metrics().reportInvalidRequest(connection.getRemoteAddress(), describeFailure(new SSLException("the client certificate has expired")));
+                context.close();
+                return;
+            }
             complete = true;
             Channel channel = context.channel();
             String certificateName = findCertificateName(channel.pipeline().get(SslHandler.class));
@@ -137,6 +148,19 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     private void releaseInput() {
         earlyInput.forEach(ReferenceCountUtil::release);
         earlyInput.clear();
+    }
+
+    /** A resumed session skips the validation. A further certificate that had expired before the session was not part of its path. */
+    private static boolean hasExpiredCertificate(SSLSession session) {
+        try {
+            Certificate[] chain = session.getPeerCertificates();
+            return IntStream.range(0, chain.length).anyMatch(index -> {
+                long expiryMs = ((X509Certificate) chain[index]).getNotAfter().toInstant().toEpochMilli();
+                return expiryMs < System.currentTimeMillis() && (index == 0 || expiryMs >= session.getCreationTime());
+            });
+        } catch (SSLPeerUnverifiedException _) {
+            return false;
+        }
     }
 
     private static @Nullable String findCertificateName(SslHandler sslHandler) {

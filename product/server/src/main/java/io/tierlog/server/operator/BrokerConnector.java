@@ -43,6 +43,7 @@ final class BrokerConnector implements AutoCloseable {
 
     private final AdminClientConfig config;
     private final List<InetSocketAddress> addresses;
+    private final List<Endpoint> endpoints;
     private final Metrics metrics;
     private final Selector selector;
     private final List<String> failures = new ArrayList<>();
@@ -59,6 +60,8 @@ final class BrokerConnector implements AutoCloseable {
         LogContext logContext = new LogContext();
         this.config = config;
         this.addresses = ClientUtils.parseAndValidateAddresses(servers, ClientDnsLookup.USE_ALL_DNS_IPS);
+        // A connection attempt replaces an IP address's host string by its reverse name.
+        this.endpoints = addresses.stream().map(address -> new Endpoint(address.getHostString(), address.getPort())).toList();
         this.metrics = new Metrics();
         this.selector = new Selector(
                 MAX_RESPONSE_BYTES,
@@ -179,8 +182,7 @@ final class BrokerConnector implements AutoCloseable {
     }
 
     private Endpoint getEndpoint(int index) {
-        return new Endpoint(
-                addresses.get(index).getHostString(), addresses.get(index).getPort());
+        return endpoints.get(index);
     }
 
     private void sendFrame(int index, ByteBuffer frame) {

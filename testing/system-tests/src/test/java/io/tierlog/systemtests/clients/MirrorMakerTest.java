@@ -39,7 +39,7 @@ class MirrorMakerTest extends ApplicationFixture {
         kafka.getAdmin()
                 .createTopics(List.of(
                         new NewTopic(SCANS.topic(), 1, (short) 1)
-                                .configs(Map.of("compression.type", "zstd", "remote.storage.enable", "false")),
+                                .configs(Map.of("compression.type", "zstd", "remote.storage.enable", "false", "max.message.bytes", "4000000")),
                         new NewTopic(TRUCKS.topic(), 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
                 .all()
                 .get();
@@ -67,7 +67,10 @@ class MirrorMakerTest extends ApplicationFixture {
 
     @Override
     void writeInput() throws Exception {
-        try (var producer = kafka.createProducer(Map.of())) {
+        try (var producer = kafka.createProducer(Map.of("max.request.size", 4_000_000))) {
+            // It exceeds a producer's default max.request.size.
+            expectedValues.add("large".repeat(300_000));
+            producer.send(new ProducerRecord<>(SCANS.topic(), expectedValues.getLast()));
             for (int index = 0; index < 300; index++) {
                 expectedValues.add("scan " + expectedValues.size());
                 producer.send(new ProducerRecord<>(SCANS.topic(), expectedValues.getLast()));
@@ -85,6 +88,7 @@ class MirrorMakerTest extends ApplicationFixture {
         TestClients clients = cluster.getClients();
         assertThat(clients.getAdmin().listTopics().names().get()).contains(SCANS.topic(), TRUCKS.topic());
         assertThat(clients.readValues(SCANS)).isEqualTo(expectedValues);
+        assertThat(clients.getAdmin().describeProducers(List.of(SCANS)).partitionResult(SCANS).get().activeProducers()).as("idempotent producers").isNotEmpty();
         assertThat(clients.readValues(TRUCKS)).endsWith(expectedValues.getLast());
         assertThat(clients.getAdmin()
                         .listConsumerGroupOffsets("billing")
