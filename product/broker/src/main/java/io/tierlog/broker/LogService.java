@@ -6,7 +6,6 @@ import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.coordinator.TransactionService;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionRequest;
@@ -17,6 +16,7 @@ import io.tierlog.metadata.access.Requester;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +69,8 @@ public interface LogService extends ReadService {
     /** Sends {@code request} to the leader of its partition. Not available on a connection loop. */
     CompletableFuture<TransactionRequest.Response> sendTransactionRequest(TransactionRequest request);
 
-    /** Returns the transactions that are open in the local replica, leader or not. */
-    CompletableFuture<List<OpenTransaction>> listOpenTransactions(PartitionId partitionId);
+    /** Returns up to {@code maxCount} producers of the local replica, leader or not, with the first offset of each one's open transaction, or -1. */
+    CompletableFuture<Map<ProducerIdentity, Long>> listProducers(PartitionId partitionId, int maxCount);
 
     /** Aborts the transaction that {@code producer} has open in a partition that this broker leads, unless it is committed. */
     CompletableFuture<?> abortTransaction(PartitionId partitionId, ProducerIdentity producer);

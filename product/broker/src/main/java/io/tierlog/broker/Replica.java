@@ -10,7 +10,7 @@ import io.tierlog.broker.write.PartitionWriter;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.transaction.OpenTransaction;
+import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
@@ -20,7 +20,8 @@ import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.PartitionTiering;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +76,19 @@ final class Replica implements PartitionReplication.Listener {
         return served;
     }
 
-    List<OpenTransaction> listOpenTransactions() {
-        return log.getTransactions().listOpenTransactions(log.getEndOffset());
+    /** Those with an open transaction come first. Flink takes an empty list for "every producer of the cluster". */
+    Map<ProducerIdentity, Long> listProducers(int maxCount) {
+        Map<ProducerIdentity, Long> producers = new LinkedHashMap<>();
+        log.getTransactions().listOpenTransactions(log.getEndOffset()).stream()
+                .limit(maxCount)
+                .forEach(open -> producers.put(
+                        new ProducerIdentity(open.producerId(), open.producerEpoch()), open.firstOffset()));
+        for (Map.Entry<Long, Short> producer : log.listProducers(maxCount)) {
+            if (producers.size() < maxCount) {
+                producers.putIfAbsent(new ProducerIdentity(producer.getKey(), producer.getValue()), -1L);
+            }
+        }
+        return producers;
     }
 
     PartitionTiering getTiering() {

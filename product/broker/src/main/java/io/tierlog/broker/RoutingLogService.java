@@ -20,7 +20,6 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.coordinator.TransactionService;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionRequest;
@@ -34,6 +33,7 @@ import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -147,10 +147,10 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<List<OpenTransaction>> listOpenTransactions(PartitionId partitionId) {
+    public CompletableFuture<Map<ProducerIdentity, Long>> listProducers(PartitionId partitionId, int maxCount) {
         Shard owner = getOwner(partitionId);
         return owner.callOnShard(() ->
-                CompletableFuture.completedFuture(owner.getReplica(partitionId).listOpenTransactions()));
+                CompletableFuture.completedFuture(owner.getReplica(partitionId).listProducers(maxCount)));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.tierlog.cli;
 
-import java.util.stream.Stream;
 import io.tierlog.cli.client.AclCommand;
 import io.tierlog.cli.client.ConsumeCommand;
 import io.tierlog.cli.client.GroupCommand;
@@ -30,6 +29,7 @@ import io.tierlog.common.config.TypedInput;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -89,9 +89,13 @@ public final class TierlogCommand {
         }
         CommandLine commandLine = createCommandLine(arguments);
         // The JVM decodes arguments in the locale's encoding, and gives U+FFFD for other bytes.
-        System.exit(Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))
-                ? reportWrongUsage(new ParameterException(commandLine, "An argument has bytes that the locale cannot decode; pass UTF-8, and set LC_ALL=C.UTF-8"))
-                : commandLine.execute(arguments));
+        System.exit(
+                Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))
+                        ? reportWrongUsage(
+                                new ParameterException(
+                                        commandLine,
+                                        "An argument has bytes that the locale cannot decode; pass UTF-8, and set LC_ALL=C.UTF-8"))
+                        : commandLine.execute(arguments));
     }
 
     /** Returns the parser for {@code arguments}. If they name a subcommand, it omits the others, which take 0.2 s to inspect. */

@@ -6,6 +6,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,9 @@ public interface LocalLog {
      */
     @Nullable
     AppendedBatch checkSequence(ByteBuf batch);
+
+    /** Returns the id and epoch of up to {@code maxCount} producers that have state, the latest first. */
+    List<Map.Entry<Long, Short>> listProducers(int maxCount);
 
     /** Copies one validated batch to the end of the log, with the next offsets and the last epoch in its header. A log append time below that of an earlier batch is first raised to it in {@code batch}. */
     void appendAsLeader(ByteBuf batch);

@@ -1,6 +1,5 @@
 package io.tierlog.benchmark.compare;
 
-import java.util.function.UnaryOperator;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tierlog.common.config.SecurityConfig;
@@ -12,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 
 /** A certificate authority for benchmarks and tests, which writes PEM files into one directory. */
 public final class TestAuthority {
@@ -36,8 +36,10 @@ public final class TestAuthority {
     }
 
     /** Like {@link #issueCertificate(String)}, for the loopback address and with the changes of {@code customizer}. */
-    public SecurityConfig.TlsFiles issueCertificate(String name, UnaryOperator<CertificateBuilder> customizer) throws IOException {
-        X509Bundle bundle = buildBundle(() -> customizer.apply(createBuilder("CN=" + name))
+    public SecurityConfig.TlsFiles issueCertificate(String name, UnaryOperator<CertificateBuilder> customizer)
+            throws IOException {
+        X509Bundle bundle = buildBundle(() -> customizer
+                .apply(createBuilder("CN=" + name))
                 .addSanIpAddress("127.0.0.1")
                 .buildIssuedBy(authority));
         return new SecurityConfig.TlsFiles(

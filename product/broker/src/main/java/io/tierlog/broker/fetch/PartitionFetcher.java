@@ -292,6 +292,9 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         int sizeBytes = read.getSizeBytes(maxBytes);
         if (sizeBytes == 0) {
             read.addFetcher(this);
+            if (read.isRepeated()) {
+                result.markAwaitingConfirmation();
+            }
             result.markAwaitingRecords();
             addRecords(result, current, Unpooled.EMPTY_BUFFER, List.of());
             return;

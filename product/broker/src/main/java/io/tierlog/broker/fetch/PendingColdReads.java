@@ -10,9 +10,11 @@ import io.tierlog.tiering.read.ColdReadResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,8 @@ final class PendingColdReads {
     /** A result of about this size counts as full even if the client accepts more. */
     private static final int FULL_RESULT_BYTES = 1 << 20;
 
+    private static final int MAX_EXPIRED_KEY_COUNT = 16_384;
+
     private record Key(String clientKey, PartitionId partitionId, long offset, boolean readCommitted) {}
 
     private final EventLoop loop;
@@ -36,6 +40,9 @@ final class PendingColdReads {
 
     /** The latest read of each share key, which another connection takes over once the requesting session has closed. */
     private final Map<Key, Read> readsByShareKey = new HashMap<>();
+
+    /** The latest reads whose result no fetch took in time. */
+    private final SequencedSet<Key> expiredKeys = new LinkedHashSet<>();
 
     PendingColdReads(EventLoop loop) {
         this.loop = loop;
@@ -84,6 +91,7 @@ final class PendingColdReads {
         private final int maxBytes;
         private final CompletableFuture<ColdReadResult> future;
         private final List<PartitionFetcher> waitingFetchers = new ArrayList<>(1);
+        private final boolean isRepeated;
         private Key key;
         private PartitionFetcher lastFetcher;
         private @Nullable ColdReadResult result;
@@ -92,6 +100,7 @@ final class PendingColdReads {
 
         private Read(Key key, Key shareKey, PartitionFetcher fetcher, ServedPartition partition, int maxBytes) {
             this.key = key;
+            this.isRepeated = expiredKeys.remove(key);
             this.shareKey = shareKey;
             this.lastFetcher = fetcher;
             this.partition = partition;
@@ -106,6 +115,11 @@ final class PendingColdReads {
             return result != null
                     && RecordBatches.findEmptyPrefixBytes(result.getBatches())
                             == result.getBatches().readableBytes();
+        }
+
+        /** Returns whether the client fetches too rarely to collect this result, unless a fetch waits for it. */
+        boolean isRepeated() {
+            return isRepeated;
         }
 
         /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
@@ -175,6 +189,9 @@ final class PendingColdReads {
             // A result that blocks other reads is kept only briefly; reading it again is cheap, as it is cached.
             int expiryTicks = result != null && result.isMemoryContended() ? EXPIRY_TICKS / 10 : EXPIRY_TICKS;
             if (!awaited && ++idleTicks >= expiryTicks) {
+                if (result != null && expiredKeys.add(key) && expiredKeys.size() > MAX_EXPIRED_KEY_COUNT) {
+                    expiredKeys.removeFirst();
+                }
                 removeRead();
             }
         }

@@ -89,6 +89,7 @@ final class ShardFetchResult {
         return awaitingRecords;
     }
 
+    /** Notes a confirmation or a repeated cold read, for which the fetch waits even if it has other records. */
     void markAwaitingConfirmation() {
         awaitingConfirmation = true;
     }

@@ -9,6 +9,7 @@ import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -240,6 +241,26 @@ class ReadSessionTest extends FetchFixture {
 
         assertThat(getRead(startFetch(session)).records()).isEqualTo(partition.copyBatches(0, 1));
         assertThat(partition.coldReads).hasSize(1);
+    }
+
+    @Test
+    void waitsForAColdReadWhoseEarlierResultExpiredUnused() {
+        for (FakePartition each : partitions) {
+            each.appendBatch(10);
+            each.commitBatches();
+        }
+        partition.tailStartOffset = 1;
+        ReadSession session = openSession(0, partitions);
+        assertThat(startFetch(session)).isDone();
+        partition.coldReads.getLast().complete(partition.copyBatches(0, 1));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        var response = startFetch(session);
+        partition.coldReads.getLast().complete(partition.copyBatches(0, 1));
+        runShards();
+
+        assertThat(partition.coldReads).hasSize(2);
+        assertThat(listRecords(response.resultNow())).hasSameSizeAs(partitions);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.tierlog.cli.client;
 
-import java.util.stream.IntStream;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import java.io.BufferedOutputStream;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -126,7 +126,11 @@ public final class ConsumeCommand extends ClientCommand {
     }
 
     /** ListOffsets also matches transaction markers, so this moves {@code offsets} on to the first record at or after a time. */
-    private void skipToTimestamp(KafkaConsumer<byte[], byte[]> consumer, StartPosition target, Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> endOffsets) {
+    private void skipToTimestamp(
+            KafkaConsumer<byte[], byte[]> consumer,
+            StartPosition target,
+            Map<TopicPartition, Long> offsets,
+            Map<TopicPartition, Long> endOffsets) {
         if (target.timestamp() < 0) {
             return;
         }
@@ -159,8 +163,11 @@ public final class ConsumeCommand extends ClientCommand {
     }
 
     private void assignAddedPartitions(KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> endOffsets) {
-        List<TopicPartition> addedPartitions = IntStream.range(endOffsets.size(), consumer.partitionsFor(selection.topic).size())
-                .mapToObj(index -> new TopicPartition(selection.topic, index)).toList();
+        List<TopicPartition> addedPartitions = IntStream.range(
+                        endOffsets.size(),
+                        consumer.partitionsFor(selection.topic).size())
+                .mapToObj(index -> new TopicPartition(selection.topic, index))
+                .toList();
         if (!addedPartitions.isEmpty()) {
             addedPartitions.forEach(partition -> endOffsets.put(partition, Long.MAX_VALUE));
             consumer.assign(endOffsets.keySet());
@@ -171,7 +178,9 @@ public final class ConsumeCommand extends ClientCommand {
 
     private void checkProgress(long lastProgressNanos, Set<TopicPartition> partitions) {
         if (System.nanoTime() - lastProgressNanos > TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
-            throw new CommandException("No record of %s arrived for %d s; check 'tierlog status', and whether a transaction is open".formatted(partitions, timeoutSeconds));
+            throw new CommandException(
+                    "No record of %s arrived for %d s; check 'tierlog status', and whether a transaction is open"
+                            .formatted(partitions, timeoutSeconds));
         }
     }
 

@@ -116,6 +116,12 @@ public final class GroupCommand {
                     Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
             groupPartitions.addAll(commits.keySet());
             groupPartitions.addAll(owners.keySet());
+            for (String topic : commits.keySet().stream()
+                    .map(TopicPartition::topic)
+                    .distinct()
+                    .toList()) {
+                groupPartitions.addAll(PartitionOffsets.listPartitions(admin, topic, null));
+            }
             List<Partition> partitions = new ArrayList<>();
             Map<TopicPartition, Long> endOffsets = new OffsetLookup(admin, createOperatorClient())
                     .listProvenOffsets(groupPartitions, ListOffsetsRequest.LATEST_TIMESTAMP);

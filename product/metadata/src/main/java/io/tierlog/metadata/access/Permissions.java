@@ -43,7 +43,7 @@ public final class Permissions {
     Permissions(
             @Nullable NavigableSet<AclEntry> acls,
             WriterIndex writers,
- SubjectIndex subjects,
+            SubjectIndex subjects,
             String principal,
             String host,
             Consumer<AuditAction> denialListener) {
@@ -51,7 +51,10 @@ public final class Permissions {
         this.acls = acls;
         this.writers = writers;
         this.principal = principal;
- this.matchingPrincipals = acls == null ? List.of() : Stream.concat(subjects.listSpellings(acls, principal).stream(), Stream.of(WILDCARD_PRINCIPAL)).toList();
+        this.matchingPrincipals = acls == null
+                ? List.of()
+                : Stream.concat(subjects.listSpellings(acls, principal).stream(), Stream.of(WILDCARD_PRINCIPAL))
+                        .toList();
         this.host = host;
     }
 

@@ -1,11 +1,11 @@
 package io.tierlog.metadata.access;
 
-import java.util.stream.Collectors;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.List;
-import java.util.HashMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 import javax.security.auth.x500.X500Principal;
 
 /** Finds the principals of ACL bindings that spell the same certificate subject, with one scan for each version of the ACLs. Thread-safe. */
@@ -34,7 +34,9 @@ final class SubjectIndex {
 
     /** Returns the principals whose bindings apply to {@code principal}, apart from the wildcard. */
     List<String> listSpellings(Set<AclEntry> acls, String principal) {
-        return principal.contains("=") ? getIndex(acls).getOrDefault(normalizeSubject(principal), List.of()) : List.of(principal);
+        return principal.contains("=")
+                ? getIndex(acls).getOrDefault(normalizeSubject(principal), List.of())
+                : List.of(principal);
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
@@ -43,12 +45,17 @@ final class SubjectIndex {
             Map<String, String> subjects = new HashMap<>();
             for (AclEntry acl : acls) {
                 if (acl.principal().contains("=")) {
-                    subjects.computeIfAbsent(acl.principal(), principal -> Objects.requireNonNullElseGet(subjectsByPrincipal.get(principal), () -> normalizeSubject(principal)));
+                    subjects.computeIfAbsent(
+                            acl.principal(),
+                            principal -> Objects.requireNonNullElseGet(
+                                    subjectsByPrincipal.get(principal), () -> normalizeSubject(principal)));
                 }
             }
             indexedAcls = acls;
             subjectsByPrincipal = subjects;
-            principalsBySubject = subjects.entrySet().stream().collect(Collectors.groupingBy(Map.Entry::getValue, Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
+            principalsBySubject = subjects.entrySet().stream()
+                    .collect(Collectors.groupingBy(
+                            Map.Entry::getValue, Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
         }
         return principalsBySubject;
     }
@@ -56,7 +63,8 @@ final class SubjectIndex {
     /** The form of RFC 1779 has every value as text, whichever string type the certificate uses. */
     private static String normalizeSubject(String principal) {
         try {
-            return new X500Principal(principal.replaceFirst("^" + AccessPolicy.PRINCIPAL_PREFIX, ""), OIDS_BY_KEYWORD).getName(X500Principal.RFC1779);
+            return new X500Principal(principal.replaceFirst("^" + AccessPolicy.PRINCIPAL_PREFIX, ""), OIDS_BY_KEYWORD)
+                    .getName(X500Principal.RFC1779);
         } catch (IllegalArgumentException _) {
             return principal;
         }

@@ -61,7 +61,7 @@ final class AssignmentAdoption {
             }
         }
         // A topic that a later generation has had and removed stays removed.
-        Set<UUID> removedTopicIds = new HashSet<>(isEarlierGeneration ? restore.topicIds() : List.of());
+        Set<UUID> removedTopicIds = new HashSet<>(restore.topicIds());
         removedTopicIds.removeAll(entry.getImage().topics().keySet());
         List<TopicAssignment> topics = snapshot.topics().stream()
                 .filter(topic -> !removedTopicIds.contains(topic.topicId()))

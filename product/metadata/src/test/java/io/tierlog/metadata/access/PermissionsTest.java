@@ -44,7 +44,8 @@ class PermissionsTest {
     private static boolean allowsReading(String topicName, PatternType pattern, String resourceName) {
         AclEntry acl = new AclEntry(
                 ResourceType.TOPIC, pattern, resourceName, PRINCIPAL, "*", AclOperation.READ, AclPermissionType.ALLOW);
-        return new Permissions(new TreeSet<>(Set.of(acl)), new WriterIndex(), new SubjectIndex(), PRINCIPAL, HOST, _ -> {})
+        return new Permissions(
+                        new TreeSet<>(Set.of(acl)), new WriterIndex(), new SubjectIndex(), PRINCIPAL, HOST, _ -> {})
                 .allowsTopic(topicName, AclOperation.READ);
     }
 

@@ -200,6 +200,21 @@ class SurvivingCopiesTest {
     }
 
     @Test
+    void lateBrokerDoesNotReviveAPurgedTopic() {
+        MetadataImage snapshot = cluster.image;
+        cluster.restartBrokers(3);
+        AssignmentSnapshot stored = AssignmentSnapshot.fromImage(cluster.image);
+        restoreSnapshot(snapshot, Map.of());
+        cluster.sendRequest(new ControllerRequest.EnableDeletion());
+        cluster.sendRequest(new ControllerRequest.DeleteTopic(partition.topicId()));
+        cluster.sendRequest(new ControllerRequest.PurgeTopic(partition.topicId()));
+
+        cluster.runOperation(entry -> entry.adoptAssignments(stored));
+
+        assertThat(cluster.image.topics()).isEmpty();
+    }
+
+    @Test
     void restoreNeverElectsADeletedLog() {
         restoreSnapshot(cluster.image, Map.of());
         cluster.restartBrokers(1, 2, 3);

@@ -1,7 +1,5 @@
 package io.tierlog.runtime.security;
 
-import java.security.cert.X509Certificate;
-import java.security.cert.CertificateException;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.SecurityConfig;
@@ -11,6 +9,8 @@ import io.tierlog.common.io.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Arrays;
 import javax.net.ssl.SSLException;
@@ -90,7 +90,10 @@ public final class TlsIdentitySource {
         try {
             certificate.checkValidity();
         } catch (CertificateException e) {
-            throw new ConfigException("tls.certificate.file=%s is outside its validity period: %s".formatted(files.certificateFile(), e.getMessage()), e);
+            throw new ConfigException(
+                    "tls.certificate.file=%s is outside its validity period: %s"
+                            .formatted(files.certificateFile(), e.getMessage()),
+                    e);
         }
     }
 

@@ -61,7 +61,8 @@ final class FetchResponseBuilder {
                 .setLogStartOffset(read.logStartOffset())
                 .setPreferredReadReplica(read.preferredReplicaId())
                 .setRecords(new BufferRecords(read.records()));
-        for (AbortedTransaction aborted : AbortedTransactionOrder.sortByFirstBatch(read.abortedTransactions(), read.records())) {
+        for (AbortedTransaction aborted :
+                AbortedTransactionOrder.sortByFirstBatch(read.abortedTransactions(), read.records())) {
             partition
                     .abortedTransactions()
                     .add(new FetchResponseData.AbortedTransaction()

@@ -1,9 +1,5 @@
 package io.tierlog.server.network;
 
-import java.util.stream.IntStream;
-import java.security.cert.X509Certificate;
-import java.security.cert.Certificate;
-import javax.net.ssl.SSLSession;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -15,11 +11,15 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.runtime.security.TlsIdentitySource;
 import io.tierlog.runtime.system.NettyEventLoop;
 import io.tierlog.runtime.system.ThreadPriorities;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.jspecify.annotations.Nullable;
 
@@ -94,10 +94,14 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (!complete && event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+            SSLSession session =
+                    context.pipeline().get(SslHandler.class).engine().getSession();
             if (hasExpiredCertificate(session)) {
                 session.invalidate();
-                loop.metrics().reportInvalidRequest(connection.getRemoteAddress(), describeFailure(new SSLException("the client certificate has expired")));
+                loop.metrics()
+                        .reportInvalidRequest(
+                                connection.getRemoteAddress(),
+                                describeFailure(new SSLException("the client certificate has expired")));
                 context.close();
                 return;
             }
@@ -155,7 +159,10 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
         try {
             Certificate[] chain = session.getPeerCertificates();
             return IntStream.range(0, chain.length).anyMatch(index -> {
-                long expiryMs = ((X509Certificate) chain[index]).getNotAfter().toInstant().toEpochMilli();
+                long expiryMs = ((X509Certificate) chain[index])
+                        .getNotAfter()
+                        .toInstant()
+                        .toEpochMilli();
                 return expiryMs < System.currentTimeMillis() && (index == 0 || expiryMs >= session.getCreationTime());
             });
         } catch (SSLPeerUnverifiedException _) {

@@ -61,7 +61,9 @@ final class BrokerConnector implements AutoCloseable {
         this.config = config;
         this.addresses = ClientUtils.parseAndValidateAddresses(servers, ClientDnsLookup.USE_ALL_DNS_IPS);
         // A connection attempt replaces an IP address's host string by its reverse name.
-        this.endpoints = addresses.stream().map(address -> new Endpoint(address.getHostString(), address.getPort())).toList();
+        this.endpoints = addresses.stream()
+                .map(address -> new Endpoint(address.getHostString(), address.getPort()))
+                .toList();
         this.metrics = new Metrics();
         this.selector = new Selector(
                 MAX_RESPONSE_BYTES,

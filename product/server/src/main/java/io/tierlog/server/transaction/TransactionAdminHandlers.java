@@ -4,7 +4,6 @@ import io.tierlog.broker.LogService;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
 import io.tierlog.common.io.Worker;
-import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.coordinator.TransactionService;
 import io.tierlog.coordinator.consumer.TopicPattern;
 import io.tierlog.coordinator.participant.ProducerIdentity;
@@ -18,6 +17,7 @@ import io.tierlog.server.api.ShardMetadata;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -97,11 +97,11 @@ public final class TransactionAdminHandlers {
                 collector.addOperation(
                         () -> {
                             context.getPermissions().requireTopic(topic.name(), AclOperation.READ);
-                            return logService.listOpenTransactions(
-                                    ImageQueries.requirePartition(metadata.getImage(), topic.name(), index));
+                            return logService.listProducers(
+                                    ImageQueries.requirePartition(metadata.getImage(), topic.name(), index),
+                                    Math.ceilDiv(MAX_PRODUCER_COUNT, partitionCount));
                         },
-                        producers -> result.setActiveProducers(producers.stream()
-                                .limit(Math.ceilDiv(MAX_PRODUCER_COUNT, partitionCount))
+                        producers -> result.setActiveProducers(producers.entrySet().stream()
                                 .map(TransactionAdminHandlers::describeProducer)
                                 .toList()),
                         (code, message) -> result.setErrorCode(code).setErrorMessage(message));
@@ -193,10 +193,11 @@ public final class TransactionAdminHandlers {
         });
     }
 
-    private static DescribeProducersResponseData.ProducerState describeProducer(OpenTransaction producer) {
+    private static DescribeProducersResponseData.ProducerState describeProducer(
+            Map.Entry<ProducerIdentity, Long> producer) {
         return new DescribeProducersResponseData.ProducerState()
-                .setProducerId(producer.producerId())
-                .setProducerEpoch(producer.producerEpoch())
-                .setCurrentTxnStartOffset(producer.firstOffset());
+                .setProducerId(producer.getKey().producerId())
+                .setProducerEpoch(producer.getKey().epoch())
+                .setCurrentTxnStartOffset(producer.getValue());
     }
 }

@@ -26,6 +26,7 @@ import io.tierlog.storage.wal.WalWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -182,6 +183,11 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     @Override
     public @Nullable AppendedBatch checkSequence(ByteBuf batch) {
         return producers.checkSequence(state, batch, batch.readerIndex());
+    }
+
+    @Override
+    public List<Map.Entry<Long, Short>> listProducers(int maxCount) {
+        return state.getProducers().listProducers(maxCount);
     }
 
     @Override

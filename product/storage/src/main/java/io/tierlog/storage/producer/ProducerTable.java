@@ -7,6 +7,8 @@ import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.producer.BatchEntries.Batch;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,15 @@ public final class ProducerTable {
     /** Returns the highest log append time that a batch of this partition has had, or -1. A truncation does not lower it. */
     public long getLastLogAppendTimeMs() {
         return lastLogAppendTimeMs;
+    }
+
+    /** Returns up to {@code maxCount} producers, the one with the latest batch first. */
+    public List<Map.Entry<Long, Short>> listProducers(int maxCount) {
+        return IntStream.iterate(entryCount - 1, entry -> entry >= 0, entry -> entry - 1)
+                .filter(entry -> findLastBatch(entries.getProducerId(entry)) == entry)
+                .limit(maxCount)
+                .mapToObj(entry -> Map.entry(entries.getProducerId(entry), (short) entries.getEpoch(entry)))
+                .toList();
     }
 
     long getSizeBytes() {

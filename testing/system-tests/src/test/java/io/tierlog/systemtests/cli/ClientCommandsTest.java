@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,6 +60,35 @@ class ClientCommandsTest {
                         .get("error")
                         .asText())
                 .contains("does not exist");
+    }
+
+    @Test
+    void describesThePartitionsInWhichAGroupHasNoOffset() throws Exception {
+        clients.createTieredTopic("moved", 2);
+        clients.getAdmin()
+                .alterConsumerGroupOffsets("partial", Map.of(new TopicPartition("moved", 0), new OffsetAndMetadata(0)))
+                .all()
+                .get();
+
+        assertThat(runForJson("group describe --group partial").get("partitions"))
+                .hasSize(2);
+    }
+
+    @Test
+    void describesProducersWithoutAnOpenTransaction() throws Exception {
+        TopicPartition partition = new TopicPartition("written", 0);
+        clients.createTieredTopic(partition.topic(), 1);
+        clients.produceValues(partition, List.of("value"));
+
+        var producers = clients.getAdmin()
+                .describeProducers(List.of(partition))
+                .partitionResult(partition)
+                .get()
+                .activeProducers();
+
+        assertThat(producers)
+                .hasSize(1)
+                .allMatch(producer -> producer.currentTransactionStartOffset().isEmpty());
     }
 
     @Test

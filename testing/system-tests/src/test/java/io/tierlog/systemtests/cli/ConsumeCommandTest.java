@@ -1,23 +1,24 @@
 package io.tierlog.systemtests.cli;
 
-import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.systemtests.harness.Programs;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.nio.file.Files;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.BeforeAll;
-import io.tierlog.systemtests.harness.TestClients;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConsumeCommandTest {
     @RegisterExtension
@@ -33,8 +34,10 @@ class ConsumeCommandTest {
             producer.initTransactions();
             for (int hour = 0; hour < 6; hour++) {
                 producer.beginTransaction();
-                long timestampMs = Instant.parse("2020-01-01T0%d:00:00Z".formatted(hour)).toEpochMilli();
-                producer.send(new ProducerRecord<>("backfill", 0, timestampMs, null, "hour-" + hour)).get();
+                long timestampMs =
+                        Instant.parse("2020-01-01T0%d:00:00Z".formatted(hour)).toEpochMilli();
+                producer.send(new ProducerRecord<>("backfill", 0, timestampMs, null, "hour-" + hour))
+                        .get();
                 if (hour == 5) {
                     producer.abortTransaction();
                 } else {
@@ -46,18 +49,31 @@ class ConsumeCommandTest {
 
     @Test
     void resolvesTimesToRecordsInsteadOfMarkers() throws Exception {
-        assertThat(CLUSTER.runCommand("consume", "--topic=backfill", "--from=2020-01-01T02:00:00Z", "--to=2020-01-01T04:00:00Z").requireSuccess().stdout().lines())
+        assertThat(CLUSTER.runCommand(
+                                "consume",
+                                "--topic=backfill",
+                                "--from=2020-01-01T02:00:00Z",
+                                "--to=2020-01-01T04:00:00Z")
+                        .requireSuccess()
+                        .stdout()
+                        .lines())
                 .containsExactly("hour-2", "hour-3");
     }
 
     @Test
     void omitsAbortedRecords() throws Exception {
-        assertThat(CLUSTER.runCommand("consume", "--topic=backfill").requireSuccess().stdout().lines()).hasSize(5).doesNotContain("hour-5");
+        assertThat(CLUSTER.runCommand("consume", "--topic=backfill")
+                        .requireSuccess()
+                        .stdout()
+                        .lines())
+                .hasSize(5)
+                .doesNotContain("hour-5");
     }
 
     @Test
     void refusesAKeyThatTheLocaleCannotDecode() throws Exception {
-        ProcessBuilder builder = Programs.createTierlogProcess("consume", "--topic=backfill", "--bootstrap-server=" + CLUSTER.getBootstrapServers());
+        ProcessBuilder builder = Programs.createTierlogProcess(
+                "consume", "--topic=backfill", "--bootstrap-server=" + CLUSTER.getBootstrapServers());
         builder.command().addAll(0, List.of("bash", "-c", "exec \"$@\" --key=$'K\\xc3\\xb6ln'", "bash"));
         builder.environment().put("LC_ALL", "POSIX");
 
@@ -69,14 +85,20 @@ class ConsumeCommandTest {
         clients.createTopic(new NewTopic("growing", 1, (short) 1));
         clients.produceValues(new TopicPartition("growing", 0), List.of("first"));
         Path output = directory.resolve("stdout");
-        Process process = Programs.createTierlogProcess("consume", "--topic=growing", "--follow", "--bootstrap-server=" + CLUSTER.getBootstrapServers())
-                .redirectOutput(output.toFile()).start();
+        Process process = Programs.createTierlogProcess(
+                        "consume", "--topic=growing", "--follow", "--bootstrap-server=" + CLUSTER.getBootstrapServers())
+                .redirectOutput(output.toFile())
+                .start();
         CLUSTER.addResource(process::destroyForcibly);
         Conditions.waitUntil("the first record is printed", () -> Files.size(output) > 0);
 
-        clients.getAdmin().createPartitions(Map.of("growing", NewPartitions.increaseTo(2))).all().get();
+        clients.getAdmin()
+                .createPartitions(Map.of("growing", NewPartitions.increaseTo(2)))
+                .all()
+                .get();
         clients.produceValues(new TopicPartition("growing", 1), List.of("second"));
 
-        Conditions.waitUntil("both records are printed", () -> Files.readAllLines(output).equals(List.of("first", "second")));
+        Conditions.waitUntil(
+                "both records are printed", () -> Files.readAllLines(output).equals(List.of("first", "second")));
     }
 }

@@ -39,7 +39,13 @@ class MirrorMakerTest extends ApplicationFixture {
         kafka.getAdmin()
                 .createTopics(List.of(
                         new NewTopic(SCANS.topic(), 1, (short) 1)
-                                .configs(Map.of("compression.type", "zstd", "remote.storage.enable", "false", "max.message.bytes", "4000000")),
+                                .configs(Map.of(
+                                        "compression.type",
+                                        "zstd",
+                                        "remote.storage.enable",
+                                        "false",
+                                        "max.message.bytes",
+                                        "4000000")),
                         new NewTopic(TRUCKS.topic(), 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
                 .all()
                 .get();
@@ -88,7 +94,13 @@ class MirrorMakerTest extends ApplicationFixture {
         TestClients clients = cluster.getClients();
         assertThat(clients.getAdmin().listTopics().names().get()).contains(SCANS.topic(), TRUCKS.topic());
         assertThat(clients.readValues(SCANS)).isEqualTo(expectedValues);
-        assertThat(clients.getAdmin().describeProducers(List.of(SCANS)).partitionResult(SCANS).get().activeProducers()).as("idempotent producers").isNotEmpty();
+        assertThat(clients.getAdmin()
+                        .describeProducers(List.of(SCANS))
+                        .partitionResult(SCANS)
+                        .get()
+                        .activeProducers())
+                .as("idempotent producers")
+                .isNotEmpty();
         assertThat(clients.readValues(TRUCKS)).endsWith(expectedValues.getLast());
         assertThat(clients.getAdmin()
                         .listConsumerGroupOffsets("billing")

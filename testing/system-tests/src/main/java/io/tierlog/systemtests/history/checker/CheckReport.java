@@ -30,11 +30,11 @@ public final class CheckReport {
 
     public String formatText() {
         StringBuilder text = new StringBuilder();
-        counters.forEach((name, value) -> text.append(String.format(Locale.ROOT, "%,14d  %s%n", value, name)));
         examples.forEach((kind, messages) -> {
             text.append("%s: %d%n".formatted(kind, violationCounts.get(kind)));
             messages.forEach(message -> text.append("  ").append(message).append('\n'));
         });
+        counters.forEach((name, value) -> text.append(String.format(Locale.ROOT, "%,14d  %s%n", value, name)));
         long violationCount =
                 violationCounts.values().stream().mapToLong(Long::longValue).sum();
         return text.append("Violations: ").append(violationCount).toString();
