@@ -9,11 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A live view of the transactions of one {@link LocalLog}. Owned by the shard's event loop. */
 public interface LogTransactions {
-    /** From this {@link #getEntryCount} on, uploaded segments are evicted whatever the local retention is. */
-    int EVICTION_ENTRY_COUNT = 10_000;
-
-    /** From this {@link #getEntryCount} on, a leader begins no further transaction. */
-    int MAX_ENTRY_COUNT = 50_000;
     /**
      * Returns the first offset of the oldest transaction that has no marker below the high watermark, or the high watermark if
      * that is lower. It may lie below the log's start offset.
@@ -35,6 +30,15 @@ public interface LogTransactions {
 
     /** Returns the number of transactions that the log keeps in memory. Deleting segments frees the completed ones. */
     int getEntryCount();
+
+    /** Returns whether the log's segments must be uploaded and evicted, whatever the local retention is, to free its entries. */
+    boolean requiresEviction();
+
+    /** Returns whether writes to other logs of the shard can make {@link #requiresEviction} true. */
+    boolean isEvictionCandidate();
+
+    /** Returns whether a leader must begin no further transaction, because of the entries of this log or of its shard. */
+    boolean isFull();
 
     /** Returns what the object of the closed {@code segment} records. It is equal on every replica. */
     default SegmentTransactions describeSegment(LocalSegment segment) {

@@ -40,6 +40,9 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     /** The backlog age from which segments with only deleted or superseded records are no longer uploaded. */
     private static final long UPLOAD_DELAY_LIMIT_MS = 5_000;
 
+    /** How often an idle replica checks whether its shard needs the memory of its transactions. */
+    private static final long TRANSACTION_CHECK_INTERVAL_MS = 5_000;
+
     private record Leadership(LeaderUploads uploads, RemoteRetention retention, PartitionCompactor compactor) {}
 
     private final TieringScheduler shard;
@@ -295,11 +298,17 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
         logChanged = false;
         long nowNanos = clock.getMonotonicNanos();
         long deadlineMs = eviction.evaluateState();
+        if (log.getTransactions().isEvictionCandidate()) {
+            deadlineMs = Math.min(deadlineMs, getImage().clusterTimeMs() + TRANSACTION_CHECK_INTERVAL_MS);
+        }
         reportBacklog(eviction.computeBacklogBytes());
         if (leadership != null) {
             throttle.updateRate(nowNanos);
             if (getTopic().isDeleted() || remoteLog.logStartOffset() >= log.getEndOffset()) {
                 // No record of the open segment is visible, so it leaves the disks without waiting for segment.ms.
+                closer.closeSegmentBelow(log.getEndOffset());
+            }
+            if (log.getSegments().size() == 1 && log.getTransactions().requiresEviction()) {
                 closer.closeSegmentBelow(log.getEndOffset());
             }
             closer.applyPressure(Math.max(isrPressure, shard.getDiskPressure()), computeBacklogShare() >= 0.5);

@@ -89,11 +89,11 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
                     Errors.INVALID_RECORD,
                     "A transactional batch requires a transactional id, a producer id and acks=all");
         }
-        if (index.getEntryCount() >= LogTransactions.MAX_ENTRY_COUNT && index.findOpenTransaction(producerId) == null) {
+        if (index.isFull() && index.findOpenTransaction(producerId) == null) {
             tiering.closeSegmentBelow(log.getEndOffset());
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,
-                    "%s has %d open or aborted transactions; it begins more after an upload"
+                    "The memory for transactions is full: %s has %d open or aborted ones, and begins more after an upload"
                             .formatted(partition, index.getEntryCount()));
         }
         ProducerIdentity producer =

@@ -93,7 +93,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         this.segmentChanges = segmentChanges;
         this.producers = producers;
         this.logId = logId;
-        this.state = state;
+        this.state = state; state.getTransactions().attachBudget(producers.getTransactionBudget());
     }
 
     @Override

@@ -55,7 +55,7 @@ public final class ShardProducers {
     private final EventLoop loop;
     private final long expirationMs;
     private final long maxTableBytes;
-    private final FirstBatchGuard firstBatches;
+    private final TransactionBudget transactionBudget; private final FirstBatchGuard firstBatches;
     private final LongAdder shrinkCount;
     private final LongAdder possibleDuplicateCount;
 
@@ -70,11 +70,11 @@ public final class ShardProducers {
     private long nextWarningTimeMs = Long.MIN_VALUE;
     private long firstTrackedId;
 
-    /** @param budgetBytes the tables get three quarters; the rest is for their encoded forms and for {@link FirstBatchGuard} */
+    /** @param budgetBytes the tables get three quarters, less up to one quarter that transactions use; the rest is for their encoded forms and for {@link FirstBatchGuard} */
     public ShardProducers(EventLoop loop, Duration expiration, long budgetBytes, Metrics metrics) {
         this.loop = loop;
         this.expirationMs = expiration.toMillis();
-        this.maxTableBytes = budgetBytes / 4 * 3;
+        this.maxTableBytes = budgetBytes / 4 * 3; this.transactionBudget = new TransactionBudget(budgetBytes / 4);
         this.firstBatches = new FirstBatchGuard(Math.max(1024, budgetBytes / 16 / FirstBatchGuard.ENTRY_BYTES));
         this.shrinkCount = metrics.createCounter(
                 "producer_state_evictions_total",
@@ -83,6 +83,8 @@ public final class ShardProducers {
                 "producer_possible_duplicates_total",
                 "Accepted batches that may be retries, of producers whose state was dropped");
     }
+
+    public TransactionBudget getTransactionBudget() { return transactionBudget; }
 
     /** See {@link LogStore#setFirstTrackedProducerId}. */
     public void setFirstTrackedId(long producerId) {
@@ -140,10 +142,10 @@ public final class ShardProducers {
     /** Called after the table of {@code owner} has been loaded, truncated or replaced. */
     public void updateTable(TableOwner owner) {
         recordSize(owner);
-        if (totalBytes > maxTableBytes && clusterTimeMs >= nextSearchTimeMs) {
+        if (exceedsBudget() && clusterTimeMs >= nextSearchTimeMs) {
             dropOldBatches();
         }
-        while (totalBytes > maxTableBytes) {
+        while (exceedsBudget()) {
             Map.Entry<TableOwner, Long> largest = Collections.max(tableBytes.entrySet(), Map.Entry.comparingByValue());
             if (largest.getValue() <= MIN_SHRUNK_BYTES) {
                 return;
@@ -183,6 +185,8 @@ public final class ShardProducers {
         }
     }
 
+    private boolean exceedsBudget() { return totalBytes + transactionBudget.getUsedBytes() > maxTableBytes; }
+
     /** Drops the batches that are older than {@link #RETRY_PERIOD}, table by table, until the tables fit. */
     private void dropOldBatches() {
         for (TableOwner owner : List.copyOf(tableBytes.keySet())) {
@@ -190,7 +194,7 @@ public final class ShardProducers {
             // The next search starts at the following table.
             tableBytes.put(owner, Objects.requireNonNull(tableBytes.remove(owner)));
             recordSize(owner);
-            if (totalBytes <= maxTableBytes) {
+            if (!exceedsBudget()) {
                 return;
             }
         }

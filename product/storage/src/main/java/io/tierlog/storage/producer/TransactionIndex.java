@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionIndex implements LogTransactions {
     private static final int COMPLETION_BYTES = OpenTransaction.ENCODED_BYTES + Long.BYTES + 2;
 
+    private static final int EVICTION_ENTRY_COUNT = 10_000;
+ private static final int MAX_ENTRY_COUNT = 50_000;
+
     private record Completion(OpenTransaction transaction, long markerOffset, boolean aborted, boolean spansSegments) {}
 
     private final LongSupplier highWatermarkSupplier;
@@ -46,6 +49,8 @@ public final class TransactionIndex implements LogTransactions {
 
     /** At least the offset count of every transaction in {@link #retained}, which ends a search of it. */
     private long maxOffsetCount;
+
+ private TransactionBudget budget = new TransactionBudget(Long.MAX_VALUE); private int chargedEntryCount;
 
     public TransactionIndex(LongSupplier highWatermarkSupplier) {
         this.highWatermarkSupplier = highWatermarkSupplier;
@@ -103,6 +108,29 @@ public final class TransactionIndex implements LogTransactions {
         return unstableOffsets.size() + retained.size();
     }
 
+    @Override
+    public boolean requiresEviction() {
+        releaseCommittedMarkers(); return retained.size() >= EVICTION_ENTRY_COUNT || budget.requiresEviction(retained.size());
+    }
+
+    @Override
+    public boolean isEvictionCandidate() {
+        return retained.size() + uncommitted.size() >= TransactionBudget.MIN_LIMITED_ENTRY_COUNT;
+    }
+
+    @Override
+    public boolean isFull() {
+        releaseCommittedMarkers();
+        return getEntryCount() >= MAX_ENTRY_COUNT || budget.refusesTransaction(getEntryCount());
+    }
+
+    /** Charges the entries to {@code shardBudget} from now on. Called once. */
+    public void attachBudget(TransactionBudget shardBudget) {
+        budget = shardBudget;
+        chargedEntryCount = 0;
+        updateBudget();
+    }
+
     /** Records a transactional or control batch with its final offsets, which is in the segment from {@code segmentStartOffset} on. */
     public void addBatch(ByteBuf batch, int index, long segmentStartOffset) {
         long producerId = RecordBatches.getProducerId(batch, index);
@@ -141,7 +169,7 @@ public final class TransactionIndex implements LogTransactions {
     public void removeMarkersBelow(long startOffset) {
         releaseCommittedMarkers();
         retained.subList(0, countRetainedBelow(startOffset)).clear();
-        retained.trimToSize();
+        retained.trimToSize(); updateBudget();
         maxOffsetCount = retained.stream()
                 .mapToLong(TransactionIndex::countOffsets)
                 .max()
@@ -177,12 +205,12 @@ public final class TransactionIndex implements LogTransactions {
         unstableOffsets.clear();
         uncommitted.forEach(
                 completion -> unstableOffsets.add(completion.transaction().firstOffset()));
-        open.forEach(this::addOpenTransaction);
+        open.forEach(this::addOpenTransaction); updateBudget();
     }
 
     private void addOpenTransaction(OpenTransaction transaction) {
         openByProducerId.put(transaction.producerId(), transaction);
-        unstableOffsets.add(transaction.firstOffset());
+        unstableOffsets.add(transaction.firstOffset()); updateBudget();
     }
 
     private void releaseCommittedMarkers() {
@@ -191,9 +219,11 @@ public final class TransactionIndex implements LogTransactions {
             unstableOffsets.remove(completion.transaction().firstOffset());
             if (completion.aborted() || completion.spansSegments()) {
                 retained.add(completion);
-                maxOffsetCount = Math.max(maxOffsetCount, countOffsets(completion));
-            }
-        }
+                maxOffsetCount = Math.max(maxOffsetCount, countOffsets(completion)); } updateBudget(); } }
+
+    private void updateBudget() {
+        budget.updateIndex(chargedEntryCount, getEntryCount());
+        chargedEntryCount = getEntryCount();
     }
 
     /** Returns the completions that began below the end of {@code range}, with a marker at or above its start. */

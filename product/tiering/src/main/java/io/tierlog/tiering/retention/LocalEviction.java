@@ -85,7 +85,7 @@ public final class LocalEviction {
             RemoteSegment entry = match.entry();
             long expiryTimeMs = RemoteRetention.computeExpiryTimeMs(entry.commitTimeMs(), config.localRetentionMs());
             boolean due = match.endOffset() <= Math.max(mandatoryEndOffset, hiddenEndOffset)
-                    || log.getTransactions().getEntryCount() >= LogTransactions.EVICTION_ENTRY_COUNT
+                    || log.getTransactions().requiresEviction()
                     || expiryTimeMs <= replica.getImage().clusterTimeMs()
                     || (config.localRetentionBytes() >= 0
                             && log.getSizeBytes() - match.sizeBytes() >= config.localRetentionBytes());

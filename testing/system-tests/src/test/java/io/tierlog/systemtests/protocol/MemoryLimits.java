@@ -204,7 +204,7 @@ record MemoryLimits(RequestLimits broker, TestClients clients, ProcessBudget bud
         }
     }
 
-    private double readMetric(String name) throws IOException {
+    double readMetric(String name) throws IOException {
         return clients.getOperatorClient()
                 .sendRequest(broker.address(), new OperatorRequest.DescribeBroker())
                 .metrics()

@@ -140,7 +140,7 @@ record RequestLimits(Endpoint address) {
         return sendProduce(topic.createProduce(0, batch));
     }
 
-    private Errors sendProduce(ProduceRequestData request) throws IOException {
+    Errors sendProduce(ProduceRequestData request) throws IOException {
         return Limit.findError(this.<ProduceResponseData>callBroker(request, VERSION).responses().stream()
                 .flatMap(topic -> topic.partitionResponses().stream())
                 .mapToInt(partition -> partition.errorCode()));
