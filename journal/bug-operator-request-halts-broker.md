@@ -8,6 +8,6 @@
 
 **Fix.** `OperatorRequestScanner` refuses such strings and field names with `INVALID_REQUEST`. `RequestTable` also fails only the request that it cannot encode.
 
-**Tests.** `AmplifyingRequestTest.refusesAnOperatorRequestWithAnUnpairedSurrogate` ended its broker before the fix.
+**Tests.** `AmplifyingRequestTest.refusesAnOperatorRequestWithAnUnpairedSurrogate` ended its broker before the fix. `RequestTableTest` fails without the second change.
 
 **Cost.** None worth measuring.

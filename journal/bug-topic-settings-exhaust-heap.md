@@ -8,6 +8,6 @@
 
 **Fix.** `TopicSettingsBudget` charges what exceeds 1.5 KiB in each topic to 1/64 of the smallest heap. So that an affected cluster starts after the upgrade, the decoder of metadata versions 1 and 2 replaces each long value by a short one with the same effect. A list of throttled replicas, which has no effect, becomes `*` above 256 characters. New values are stored as given, because tools compare what they read with what they set.
 
-**Tests.** Both tests of `TopicSettingsBudgetTest` failed before the fix.
+**Tests.** Both tests of `TopicSettingsBudgetTest` failed before the fix. Two clusters whose brokers 5e2e89d8 had ended, one for each kind of value, started after the upgrade and served all 100 records.
 
 **Cost.** A change that adds large settings can visit every topic once. A long list of throttled replicas does not survive the upgrade.

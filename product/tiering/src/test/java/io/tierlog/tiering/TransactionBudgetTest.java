@@ -22,8 +22,13 @@ class TransactionBudgetTest {
         abortTransactions();
         fixture.simulation.runFor(Duration.ofSeconds(30));
 
-        assertThat(fixture.leader.logs.stream().mapToInt(log -> log.getTransactions().getEntryCount()).sum()).isLessThan(4096);
-        assertThat(fixture.getRemoteLog(0).endOffset()).as("uploads of the partition with one transaction").isZero();
+        assertThat(fixture.leader.logs.stream()
+                        .mapToInt(log -> log.getTransactions().getEntryCount())
+                        .sum())
+                .isLessThan(4096);
+        assertThat(fixture.getRemoteLog(0).endOffset())
+                .as("uploads of the partition with one transaction")
+                .isZero();
         for (PartitionTiering tiering : fixture.leader.tieredLogs) {
             var result = fixture.simulation.await(tiering.readStableBatches(0, 2, 4096, false, "reader"));
             result.discardBatches();
@@ -35,7 +40,9 @@ class TransactionBudgetTest {
     void refusesTransactionsOfLargeIndexesUntilTheyAreEvicted() {
         fixture.controller.faultInjector = _ -> TestController.Fault.LOSE_REQUEST;
         abortTransactions();
-        assertThat(fixture.leader.logs).filteredOn(log -> !log.getTransactions().isFull()).containsExactly(fixture.leader.logs.getFirst());
+        assertThat(fixture.leader.logs)
+                .filteredOn(log -> !log.getTransactions().isFull())
+                .containsExactly(fixture.leader.logs.getFirst());
 
         fixture.controller.faultInjector = _ -> TestController.Fault.NONE;
         fixture.simulation.runFor(Duration.ofMinutes(1));
@@ -46,7 +53,8 @@ class TransactionBudgetTest {
     private void abortTransactions() {
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             for (int sequence = 0; sequence < (partition == 0 ? 1 : 1000); sequence++) {
-                MemoryRecords records = MemoryRecords.withTransactionalRecords(Compression.NONE, 1, (short) 0, sequence, new SimpleRecord(1000, new byte[1]));
+                MemoryRecords records = MemoryRecords.withTransactionalRecords(
+                        Compression.NONE, 1, (short) 0, sequence, new SimpleRecord(1000, new byte[1]));
                 fixture.appendBatch(partition, Unpooled.copiedBuffer(records.buffer()));
                 fixture.appendBatch(partition, TransactionMarkers.createMarker(1, (short) 0, false, 0, 1000));
             }

@@ -32,7 +32,9 @@ class RequestTableTest {
         simulation.runUntil(invalidResult::isDone);
 
         assertThat(invalidResult.exceptionNow())
-                .isInstanceOfSatisfying(RequestException.class, refusal -> assertThat(refusal.getError()).isEqualTo(Errors.INVALID_REQUEST));
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.getError()).isEqualTo(Errors.INVALID_REQUEST));
         assertThat(validResult).isNotDone();
     }
 }

@@ -264,11 +264,18 @@ public final class ClientConnection {
     /** Called once per sweep of the shard; returns the number of consecutive sweeps that have found no progress. */
     int countSweepsWithoutProgress(Duration sweepInterval) {
         // Only a Produce request waits for the broker; a fetch waits for as long as its client chooses.
-        boolean waitsForServer = throttled
-                || paced
+        boolean waitsForServer = paced
                 || admission.isWaiting()
                 || (!exchanges.isEmpty() && exchanges.getFirst().allowsPipelining());
-        return progress.countSweep(sweepInterval, memory.getUnwrittenBytes() > 0, waitsForServer);
+        // A trickled frame is throttled nearly all the time, by the pauses between its reads.
+        if (!waitsForServer) {
+            admission.countReceiveSweep();
+        }
+        return progress.countSweep(sweepInterval, memory.getUnwrittenBytes() > 0, throttled || waitsForServer);
+    }
+
+    int getFrameSweepCount() {
+        return admission.getReceiveSweepCount();
     }
 
     long getReservedInputBytes() {

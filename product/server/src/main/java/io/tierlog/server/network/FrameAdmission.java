@@ -49,6 +49,7 @@ final class FrameAdmission {
     private long startNanos;
     private long sampleStartNanos;
     private int sampleStartBytes;
+    private int receiveSweepCount;
     private boolean waiting;
     private boolean classified;
     private int lastFrameBytes;
@@ -114,6 +115,7 @@ final class FrameAdmission {
         Reservation finished = reservation;
         reservation = null;
         reservedBytes = 0;
+        receiveSweepCount = 0;
         waiting = false;
         return finished;
     }
@@ -147,6 +149,16 @@ final class FrameAdmission {
             sampleStartBytes = receivedBytes;
         }
         return pauseMs < MIN_PAUSE_MS ? 0 : (int) Math.min(pauseMs, MAX_PAUSE_MS);
+    }
+
+    /** Counts one sweep of the {@link StallDetector} during which the connection did not wait for the broker. */
+    void countReceiveSweep() {
+        receiveSweepCount += reservedBytes > 0 ? 1 : 0;
+    }
+
+    /** Returns for how many such sweeps the current frame has held its reservation. */
+    int getReceiveSweepCount() {
+        return receiveSweepCount;
     }
 
     int getReservedBytes() {

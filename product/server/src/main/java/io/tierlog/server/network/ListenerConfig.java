@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param maxUnwrittenBytes for the broker: responses that the sockets have not accepted; at the limit, fetches return
  *     little data
  * @param stallTimeout at one of these limits, a connection that holds input and has moved no byte for this long is
- *     closed; one that holds responses gets three times as long
+ *     closed; one that holds responses gets three times as long, and a whole frame twelve times while others wait
  * @param idleTimeout a connection that moves no byte for this long, and awaits no response, is closed
  */
 public record ListenerConfig(

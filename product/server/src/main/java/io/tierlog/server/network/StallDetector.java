@@ -12,13 +12,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Closes the connections of one shard that are idle, or that hold memory of an exhausted budget and move no byte. A
- * connection that moves bytes, or waits for the broker, is never closed. Owned by the shard.
+ * connection that moves bytes is closed only if its frame is overdue and others wait for its memory. Owned by the shard.
  */
 final class StallDetector {
     private static final Logger LOG = LoggerFactory.getLogger(StallDetector.class);
 
     /** A receiver reopens its TCP window in steps of 64 KiB or more, so a slow reader shows progress only at intervals. */
     private static final int OUTPUT_TIMEOUT_FACTOR = 3;
+
+    /** Gives 2 minutes, which is above the default request timeouts of clients. */
+    private static final int FRAME_TIMEOUT_FACTOR = 12;
 
     private final ListenerConfig config;
     private final ListenerMetrics metrics;
@@ -46,6 +49,7 @@ final class StallDetector {
         long stallSweepCount = config.countSweeps(config.stallTimeout());
         List<ClientConnection> idle = new ArrayList<>();
         List<ClientConnection> stalled = new ArrayList<>();
+        List<ClientConnection> overdue = new ArrayList<>();
         for (ClientConnection connection : connections) {
             int sweepCount = connection.countSweepsWithoutProgress(sweepInterval);
             boolean hasOutput = connection.getUnwrittenBytes() > 0;
@@ -54,10 +58,13 @@ final class StallDetector {
             } else if (sweepCount >= stallSweepCount * (hasOutput ? OUTPUT_TIMEOUT_FACTOR : 1)
                     && (hasOutput || connection.getReservedInputBytes() + connection.getUnreservedInputBytes() > 0)) {
                 stalled.add(connection);
+            } else if (connection.getFrameSweepCount() >= stallSweepCount * FRAME_TIMEOUT_FACTOR) {
+                overdue.add(connection);
             }
         }
         idle.forEach(ClientConnection::close);
         evictConnections(stalled, ClientConnection::getReservedInputBytes, frameBudget::isExhausted);
+        evictConnections(overdue, ClientConnection::getReservedInputBytes, () -> frameBudget.getQueuedFrameCount() > 0);
         evictConnections(stalled, ClientConnection::getUnreservedInputBytes, () -> !requestBudget.hasCapacity());
         // From half of the limit on, the responses of other connections are reduced.
         evictConnections(

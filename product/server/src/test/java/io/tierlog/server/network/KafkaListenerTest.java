@@ -205,6 +205,31 @@ class KafkaListenerTest {
     }
 
     @Test
+    void evictsATricklingConnectionOnceAnotherFrameWaits() throws Exception {
+        Socket trickling = connect();
+        sendBytes(trickling, Arrays.copyOf(encodeFrame(PRODUCE, 1, new byte[4 << 20]), 3 << 20));
+        waitUntil(() -> server.getMetric("client_request_bytes") >= 4 << 20);
+        CompletableFuture<Void> trickle = runInBackground(() -> {
+            while (true) {
+                trickling.getOutputStream().write(0);
+                Thread.sleep(20);
+            }
+        });
+        Socket waiting = connect();
+        CompletableFuture<Void> upload = runInBackground(() -> {
+            sendBytes(waiting, encodeFrame(PRODUCE, 2, new byte[3 << 20]));
+            return null;
+        });
+
+        server.takeRequest().respond(SMALL);
+
+        readResponse(waiting, 2);
+        upload.join();
+        waitUntil(trickle::isCompletedExceptionally);
+        assertThat(server.getMetric("client_connections_evicted_total")).isEqualTo(1);
+    }
+
+    @Test
     void evictsAConnectionThatStallsInsideALargeFrame() throws Exception {
         Socket stalled = connectToFirstShard();
         Socket healthy = connectToFirstShard();

@@ -93,7 +93,8 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         this.segmentChanges = segmentChanges;
         this.producers = producers;
         this.logId = logId;
-        this.state = state; state.getTransactions().attachBudget(producers.getTransactionBudget());
+        this.state = state;
+        state.getTransactions().attachBudget(producers.getTransactionBudget());
     }
 
     @Override

@@ -55,7 +55,8 @@ public final class ShardProducers {
     private final EventLoop loop;
     private final long expirationMs;
     private final long maxTableBytes;
-    private final TransactionBudget transactionBudget; private final FirstBatchGuard firstBatches;
+    private final TransactionBudget transactionBudget;
+    private final FirstBatchGuard firstBatches;
     private final LongAdder shrinkCount;
     private final LongAdder possibleDuplicateCount;
 
@@ -74,7 +75,8 @@ public final class ShardProducers {
     public ShardProducers(EventLoop loop, Duration expiration, long budgetBytes, Metrics metrics) {
         this.loop = loop;
         this.expirationMs = expiration.toMillis();
-        this.maxTableBytes = budgetBytes / 4 * 3; this.transactionBudget = new TransactionBudget(budgetBytes / 4);
+        this.maxTableBytes = budgetBytes / 4 * 3;
+        this.transactionBudget = new TransactionBudget(budgetBytes / 4);
         this.firstBatches = new FirstBatchGuard(Math.max(1024, budgetBytes / 16 / FirstBatchGuard.ENTRY_BYTES));
         this.shrinkCount = metrics.createCounter(
                 "producer_state_evictions_total",
@@ -84,7 +86,9 @@ public final class ShardProducers {
                 "Accepted batches that may be retries, of producers whose state was dropped");
     }
 
-    public TransactionBudget getTransactionBudget() { return transactionBudget; }
+    public TransactionBudget getTransactionBudget() {
+        return transactionBudget;
+    }
 
     /** See {@link LogStore#setFirstTrackedProducerId}. */
     public void setFirstTrackedId(long producerId) {
@@ -185,7 +189,9 @@ public final class ShardProducers {
         }
     }
 
-    private boolean exceedsBudget() { return totalBytes + transactionBudget.getUsedBytes() > maxTableBytes; }
+    private boolean exceedsBudget() {
+        return totalBytes + transactionBudget.getUsedBytes() > maxTableBytes;
+    }
 
     /** Drops the batches that are older than {@link #RETRY_PERIOD}, table by table, until the tables fit. */
     private void dropOldBatches() {

@@ -31,7 +31,7 @@ public final class TransactionIndex implements LogTransactions {
     private static final int COMPLETION_BYTES = OpenTransaction.ENCODED_BYTES + Long.BYTES + 2;
 
     private static final int EVICTION_ENTRY_COUNT = 10_000;
- private static final int MAX_ENTRY_COUNT = 50_000;
+    private static final int MAX_ENTRY_COUNT = 50_000;
 
     private record Completion(OpenTransaction transaction, long markerOffset, boolean aborted, boolean spansSegments) {}
 
@@ -50,7 +50,8 @@ public final class TransactionIndex implements LogTransactions {
     /** At least the offset count of every transaction in {@link #retained}, which ends a search of it. */
     private long maxOffsetCount;
 
- private TransactionBudget budget = new TransactionBudget(Long.MAX_VALUE); private int chargedEntryCount;
+    private TransactionBudget budget = new TransactionBudget(Long.MAX_VALUE);
+    private int chargedEntryCount;
 
     public TransactionIndex(LongSupplier highWatermarkSupplier) {
         this.highWatermarkSupplier = highWatermarkSupplier;
@@ -110,7 +111,8 @@ public final class TransactionIndex implements LogTransactions {
 
     @Override
     public boolean requiresEviction() {
-        releaseCommittedMarkers(); return retained.size() >= EVICTION_ENTRY_COUNT || budget.requiresEviction(retained.size());
+        releaseCommittedMarkers();
+        return retained.size() >= EVICTION_ENTRY_COUNT || budget.requiresEviction(retained.size());
     }
 
     @Override
@@ -169,7 +171,8 @@ public final class TransactionIndex implements LogTransactions {
     public void removeMarkersBelow(long startOffset) {
         releaseCommittedMarkers();
         retained.subList(0, countRetainedBelow(startOffset)).clear();
-        retained.trimToSize(); updateBudget();
+        retained.trimToSize();
+        updateBudget();
         maxOffsetCount = retained.stream()
                 .mapToLong(TransactionIndex::countOffsets)
                 .max()
@@ -205,12 +208,14 @@ public final class TransactionIndex implements LogTransactions {
         unstableOffsets.clear();
         uncommitted.forEach(
                 completion -> unstableOffsets.add(completion.transaction().firstOffset()));
-        open.forEach(this::addOpenTransaction); updateBudget();
+        open.forEach(this::addOpenTransaction);
+        updateBudget();
     }
 
     private void addOpenTransaction(OpenTransaction transaction) {
         openByProducerId.put(transaction.producerId(), transaction);
-        unstableOffsets.add(transaction.firstOffset()); updateBudget();
+        unstableOffsets.add(transaction.firstOffset());
+        updateBudget();
     }
 
     private void releaseCommittedMarkers() {
@@ -219,7 +224,11 @@ public final class TransactionIndex implements LogTransactions {
             unstableOffsets.remove(completion.transaction().firstOffset());
             if (completion.aborted() || completion.spansSegments()) {
                 retained.add(completion);
-                maxOffsetCount = Math.max(maxOffsetCount, countOffsets(completion)); } updateBudget(); } }
+                maxOffsetCount = Math.max(maxOffsetCount, countOffsets(completion));
+            }
+            updateBudget();
+        }
+    }
 
     private void updateBudget() {
         budget.updateIndex(chargedEntryCount, getEntryCount());

@@ -8,7 +8,6 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
-import io.tierlog.storage.LogTransactions;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
