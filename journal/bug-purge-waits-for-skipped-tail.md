@@ -15,3 +15,5 @@ copy of the successors' records on a disk, and failed before the fix.
 **Cost.** The given-up records have one copy, on a broker's disk.
 
 **What remains.** A stream that overlaps a hole below a surviving segment is still kept until that gap expires, and purges wait for it.
+
+The tester's script stops at the new refusal, so it was rerun with a second command that has `--skip-unreadable`; the purge and `verify` then exit with 0.

@@ -11,7 +11,7 @@ again repeats the replay. `--skip-unreadable` also repeats it, and lets the gap 
 the recorded gaps. Local segments that a replay replaces are first copied to `retained/`, because the replay may fail.
 
 **Test.** `SimulatedTailTest.stopsARecoveryAtAnUnreadableObjectAndKeepsItsRecordsOnceItIsBack` and `UnreadableTailRecoveryTest` failed before the fix.
-`startsTheGapAtADamagedObjectAndKeepsItsSuccessors` now checks the stop and gives the confirmation. One tester's script was rerun with the new option added.
+`startsTheGapAtADamagedObjectAndKeepsItsSuccessors` now checks the stop and gives the confirmation. Both testers' scripts were rerun with the new option added.
 
 **Cost.** A recovery with a damaged tail object takes two commands.
 
