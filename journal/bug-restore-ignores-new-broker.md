@@ -15,7 +15,7 @@ Considered: admitting a broker to an ISR only once a snapshot has it. That keeps
 each replica has started, with any disk, leaves the bug when broker 1 is erased.
 
 **Tests.** `SurvivingCopiesTest.restoreWaitsForAReplicaThatFormedAnIsrWithAnUnknownBroker` and `restoreNeedsARecoveryIfAnErasedReplicaMayHaveKnownAnotherBroker` fail without the fix.
-The tester's script loses 0 of 200. Four tests expected the unsound election from two reports. They now expect the third report, or a recovery that keeps every record.
+The tester's script loses 0 of 200. Five tests and the simulator's final restore expected the unsound election from two reports. They now expect the third report, or a recovery that keeps every record.
 
 **Cost.** After a restore, a partition with one lost disk needs `partition recover`. It keeps all records, but gets a gap.
 

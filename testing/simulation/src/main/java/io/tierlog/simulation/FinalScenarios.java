@@ -139,10 +139,9 @@ final class FinalScenarios {
         eraseDisks(erasedBrokers);
         operator.restoreControllers();
         cluster.startAllNodes();
-        // With two erased disks, an unknown reassignment could have made them a partition's whole ISR.
+        // An erased replica could have formed an ISR with a broker that no snapshot or surviving disk lists.
         recoverPartitions(partitions.stream()
-                .filter(partitionId -> erasedBrokers.size() >= 2
-                        && erasedBrokers.stream()
+                .filter(partitionId -> erasedBrokers.stream()
                                 .anyMatch(broker -> cluster.getPartition(partitionId)
                                         .state()
                                         .replicas()

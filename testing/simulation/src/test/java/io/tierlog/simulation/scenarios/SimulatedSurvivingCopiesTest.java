@@ -57,11 +57,13 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
                 listOtherBrokerIds().getFirst()));
         crashAndAwaitRemoval(firstFollower);
         producer.produceBatches(10);
+        long endOffset = getLog(leader).getEndOffset();
 
         eraseDisks(List.of(leader));
         operator.restoreControllers();
 
-        verifyWithoutGap();
+        // The leader could have moved the partition again, to a broker that no surviving disk lists.
+        recoverAndVerify(endOffset);
     }
 
     @RepeatedTest(SEED_COUNT)
