@@ -8,6 +8,7 @@ import io.tierlog.broker.health.BrokerHealth;
 import io.tierlog.broker.write.ValidationLane;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
@@ -278,7 +279,7 @@ public final class Broker {
     /** Completes when each event loop that serves clients has applied the images that are queued on it. */
     private CompletableFuture<?> awaitQueuedImages() {
         return CompletableFuture.allOf(logServices.stream()
-                .map(service -> CompletableFuture.runAsync(() -> {}, service.getEventLoop()))
+                .map(service -> Futures.startOn(service.getEventLoop(), CompletableFuture::allOf))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

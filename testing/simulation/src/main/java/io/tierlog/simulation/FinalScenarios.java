@@ -142,10 +142,10 @@ final class FinalScenarios {
         // An erased replica could have formed an ISR with a broker that no snapshot or surviving disk lists.
         recoverPartitions(partitions.stream()
                 .filter(partitionId -> erasedBrokers.stream()
-                                .anyMatch(broker -> cluster.getPartition(partitionId)
-                                        .state()
-                                        .replicas()
-                                        .contains(broker.getBrokerId())))
+                        .anyMatch(broker -> cluster.getPartition(partitionId)
+                                .state()
+                                .replicas()
+                                .contains(broker.getBrokerId())))
                 .toList());
     }
 

@@ -78,7 +78,7 @@ public final class PartitionWriter {
                     awaitAcknowledgement(operation);
                 });
         this.tailCursor = tailCursor;
-        this.retryCheck = new RetryCheck(loop, partition, log, tiering, appendQueue);
+        this.retryCheck = new RetryCheck(loop, partition, log, tiering, appendQueue.getComparisonWorker());
         this.remoteAcknowledgements = new RemoteAcknowledgements(partition, log, tailCursor);
         tailCursor.updateMetadata(partition.getRemoteLog(), isRemoteAckEnabled());
     }
@@ -122,7 +122,9 @@ public final class PartitionWriter {
         }
         if (original != null) {
             requireSurvivingOriginal(original);
-            if (!retryCheck.confirmRetry(operation, original)) {
+            if (operation.getConfirmedOriginalOffset() != original.baseOffset()
+                    && !retryCheck.matchesCachedBytes(batch, original)) {
+                confirmRetry(operation, original);
                 return;
             }
             operation.setAppended(original.baseOffset(), original.endOffset(), original.maxTimestamp(), 0);
@@ -271,6 +273,27 @@ public final class PartitionWriter {
             failOperations(awaitingSync, failure);
             remoteAcknowledgements.failWaitersAbove(-1, failure);
         }
+    }
+
+    /** Submits {@code operation} again if it has the records of {@code original}, and otherwise fails it. */
+    private void confirmRetry(AppendOperation operation, AppendedBatch original) {
+        loop.handleCompletion(
+                retryCheck.compareWithLog(operation.getBatch(), original),
+                isRetry -> {
+                    if (isRetry) {
+                        operation.setConfirmedOriginalOffset(original.baseOffset());
+                        appendQueue.submitOperation(operation);
+                    } else {
+                        operation.failAppend(new RequestException(
+                                Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+                                "The batch at offset=%d of %s has the same sequences, but other records; create a new producer"
+                                        .formatted(original.baseOffset(), partition)));
+                    }
+                },
+                failure -> operation.failAppend(new RequestException(
+                        Errors.REQUEST_TIMED_OUT,
+                        "Cannot compare the batch with its original at offset=%d of %s: %s"
+                                .formatted(original.baseOffset(), partition, failure))));
     }
 
     /** The producer state of a segment that has survived above a gap also lists the batches inside the gap. */

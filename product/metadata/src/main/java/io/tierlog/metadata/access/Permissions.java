@@ -2,7 +2,6 @@ package io.tierlog.metadata.access;
 
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicNames;
-import io.tierlog.metadata.RestoredTopicName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

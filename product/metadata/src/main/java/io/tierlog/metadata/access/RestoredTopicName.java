@@ -1,4 +1,4 @@
-package io.tierlog.metadata;
+package io.tierlog.metadata.access;
 
 import java.util.UUID;
 import java.util.regex.Pattern;
