@@ -12,6 +12,8 @@
 Rejected: comparing the batch checksum or the stored timestamp, because KafkaJS sets new timestamps in each attempt; a stored hash of the records, because every replica would have to decompress every batch; and appending
 the other records, because a delayed copy of the first batch would then be stored twice.
 
+The first version refused a true retry in simulator seed 61: compaction had extended a later batch back to the original's base offset. A stored batch now counts as the original only if its end offset matches too.
+
 **Tests.** `SimulatedIdempotenceScenariosTest.acknowledgesNoOtherRecordsAsADuplicate` fails without the fix. `BatchComparisonTest` covers the codecs.
 
 **Cost.** None for a first attempt. A retry whose original is only in the store needs the store. A KafkaJS producer that has reused a sequence gets errors for that partition until it is replaced.

@@ -8,6 +8,7 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.Topic;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.TimestampMatch;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaReader {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReader.class);
+
+    /** How far a result may exceed its reservation. It covers the default {@code max.message.bytes}. */
+    private static final int MAX_UNRESERVED_BYTES = 2 << 20;
 
     private final RetryPolicy retryPolicy;
     private final StoreHealth health;
@@ -105,7 +109,7 @@ public final class ReplicaReader {
                 isAbandoned -> {
                     boolean local = findLocalSegment(offset, remoteOnly) != null;
                     return coldReads
-                            .reserveResult(clientKey, local, boundedMaxBytes)
+                            .reserveResult(clientKey, local, computeReservationBytes(boundedMaxBytes))
                             .thenCompose(permit -> Futures.startOn(
                                             replica.getEventLoop(),
                                             () -> isAbandoned.getAsBoolean()
@@ -137,6 +141,12 @@ public final class ReplicaReader {
                                     }));
                 },
                 ColdReadResult::discardBatches);
+    }
+
+    /** A read returns its first batch even if that exceeds {@code maxBytes}. */
+    private int computeReservationBytes(int maxBytes) {
+        Topic topic = replica.getImage().getTopic(replica.getPartitionId().topicId());
+        return topic == null ? maxBytes : Math.max(maxBytes, topic.config().maxMessageBytes() - MAX_UNRESERVED_BYTES);
     }
 
     /** Implements {@code PartitionTiering.findTimestamp}. */
