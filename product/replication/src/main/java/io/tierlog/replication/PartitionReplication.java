@@ -98,6 +98,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     private boolean uploadingForRecovery;
     private boolean hasRecoveryUploader;
 
+    /** A leader has set {@link PartitionState#fullyUploaded} while this replica ran, so the full stop is still in progress. */
+    private boolean fullStopPending;
+
     /** The leader epoch in which the log's irreplaceable segments were last retained. */
     private int retainedCopyEpoch = LogPosition.NO_EPOCH;
 
@@ -140,6 +143,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     public void updateMetadata(Topic newTopic, Partition newPartition) {
         boolean epochChanged =
                 newPartition.state().leaderEpoch() != partition.state().leaderEpoch();
+        fullStopPending = newPartition.state().fullyUploaded()
+                && (fullStopPending
+                        || (getState().hasWritableLeader() && !getState().fullyUploaded()));
         topic = newTopic;
         partition = newPartition;
         if (epochChanged) {
@@ -648,6 +654,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         PartitionLeader newLeader = leaders.createLeader(log, topic, partition, listener::onCommitted);
         role = new Role.Leader(newLeader);
         newLeader.startEpoch();
+        if (fullStopPending) {
+            newLeader.recordFullyUploaded();
+        }
         listener.onLeadershipStarted(newLeader);
         leaders.attachSubscriptions(newLeader);
     }

@@ -330,7 +330,8 @@ final class CommitState {
     }
 
     private long getFullyUploadedOffset(long logEndOffset) {
-        boolean requested = state.fullyUploaded() || requestedUploadedOffset == logEndOffset;
+        // An inherited flag is withdrawn before the next append, whose commit would otherwise need the controller.
+        boolean requested = (state.fullyUploaded() && !epochMarkerCommitted) || requestedUploadedOffset == logEndOffset;
         return requested && logEndOffset == remoteEndOffset ? logEndOffset : -1;
     }
 

@@ -292,11 +292,15 @@ public final class PartitionLeader implements Leadership {
      * Returns the progress of a follower that the current and the stored assignment name, or null for any other broker. It is
      * also null for a required follower whose {@code brokerEpoch} the metadata here lacks: the controller has removed that
      * broker from the ISR, and relies on nothing being committed without the directory of its previous process.
+     * It is null for a replaced process too: the controller elects its successor, which has another log.
      */
     @Nullable
     FollowerProgress findFollower(int brokerId, long brokerEpoch) {
         FollowerProgress follower = isStoredReplica(brokerId) ? commitState.findFollower(brokerId) : null;
         BrokerRegistration registration = cluster.findBroker(brokerId);
+        if (registration != null && brokerEpoch < registration.brokerEpoch()) {
+            return null;
+        }
         boolean isUnknownProcess = registration == null || registration.brokerEpoch() < brokerEpoch;
         return isUnknownProcess
                         && Arrays.asList(commitState.getRequiredFollowers()).contains(follower)

@@ -39,10 +39,19 @@ public final class SimulatedBroker {
     private boolean mayBeUnregistered;
 
     SimulatedBroker(Simulation simulation, int brokerId, List<Endpoint> controllers) {
+        this(simulation, "broker-" + brokerId, brokerId, controllers);
+    }
+
+    private SimulatedBroker(Simulation simulation, String nodeName, int brokerId, List<Endpoint> controllers) {
         this.simulation = simulation;
-        this.node = simulation.createNode("broker-" + brokerId);
+        this.node = simulation.createNode(nodeName);
         this.brokerId = brokerId;
         this.controllers = controllers;
+    }
+
+    /** Returns a stopped machine with this broker id and an empty disk. The cluster does not list it. */
+    public SimulatedBroker createReplacement() {
+        return new SimulatedBroker(simulation, node.getName() + "-replacement", brokerId, controllers);
     }
 
     public int getBrokerId() {
