@@ -1,0 +1,39 @@
+package io.tierlog.simulation.client;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.participant.TransactionalWrite;
+import io.tierlog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Transactional producers and a {@code read_committed} reader, for scenarios that choose each request. */
+public final class ScriptedTransactions {
+    private final SimulatedCluster cluster;
+    private final PartitionId offsetsPartition;
+    private final TransactionHistory history = new TransactionHistory(() -> 0);
+
+    public ScriptedTransactions(SimulatedCluster cluster, PartitionId offsetsPartition) {
+        this.cluster = cluster;
+        this.offsetsPartition = offsetsPartition;
+    }
+
+    /** Returns an initialized producer, which fences the earlier ones. */
+    public TransactionalClient startProducer(boolean usesKip890, Duration timeout) {
+        TransactionalClient producer = new TransactionalClient(cluster, history, offsetsPartition, new TransactionalWrite("worker", usesKip890));
+        cluster.getSimulation().await(producer.initProducer((int) timeout.toMillis()));
+        return producer;
+    }
+
+    /** Returns whether {@code transaction} has a visible record. A visible record of an open or aborted transaction is an {@link AssertionError}. */
+    public boolean isVisible(TransactionHistory.Transaction transaction, PartitionId partitionId) {
+        Map<TransactionHistory.Position, Long> visibleRecords = new HashMap<>();
+        new CommittedConsumer(cluster, history, partitionId, visibleRecords).readToEnd(Duration.ofMinutes(1));
+        return visibleRecords.containsValue(transaction.id);
+    }
+
+    /** Returns whether the group of {@code producer} has the offset that {@code transaction} has staged. */
+    public boolean hasCommittedOffset(TransactionalClient producer, TransactionHistory.Transaction transaction) {
+        return cluster.getSimulation().await(producer.fetchStableOffset()) == transaction.id;
+    }
+}

@@ -1,0 +1,75 @@
+package io.tierlog.simulation.knownissues;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.StoreFault;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Open bugs that stop writes although healthy nodes could serve them. */
+class AvailabilityIssuesTest extends KnownIssueFixture {
+    @Test
+    @ExpectedFailure("An active controller that alone lacks the store stays active, so restarted brokers get no tail stream")
+    void acceptsWritesAfterARollingRestartWhileTheActiveControllerLacksTheStore() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        disconnectFromStore(cluster.getControllers().getQuorum().getLeader());
+        produceValue(orders, "first");
+        for (int brokerId : FIRST_BROKERS) {
+            cluster.getBroker(brokerId).stopGracefully();
+            simulation.runUntil(() -> !getNode(brokerId).isRunning());
+            startBrokers(List.of(brokerId));
+            cluster.waitUntilHealthy();
+        }
+        runForSeconds(20);
+
+        Optional<Long> offset = tryProduceBatch(orders, createBatch("second"));
+        assertPromise(() -> assertThat(offset).as("acknowledged offset").isPresent());
+    }
+
+    @Test
+    @ExpectedFailure("A leader that alone lacks the store keeps its partitions with remote.ack.enable")
+    void acceptsWritesWhileOnlyTheLeaderLacksTheStore() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(orders, "first");
+        disconnectFromStore(getNode(getState(orders).leaderId()));
+
+        Optional<Long> offset = tryProduceBatch(orders, createBatch("second"));
+        assertPromise(() -> assertThat(offset).as("acknowledged offset").isPresent());
+    }
+
+    @Test
+    @ExpectedFailure("After three unanswered attempts, the upload of a tail object waits for their timeout")
+    void resumesWritesSoonAfterAShortStoreStall() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(orders, "first");
+        // The timeout of the S3 client for a small object.
+        store.setCallTimeout(Duration.ofSeconds(15));
+        store.setFaultInjector(_ -> StoreFault.HANG);
+        sendBatch(cluster.connectToLeader(orders), orders, createBatch("second"), true);
+        runForSeconds(3);
+        store.clearFaults();
+        long startNanos = simulation.getNowNanos();
+
+        produceValue(orders, "third");
+
+        assertPromise(() -> assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5)));
+    }
+
+    @Test
+    @ExpectedFailure("A broker with a blocked shard is not fenced in time while most other brokers are slow too")
+    void replacesABlockedLeaderWithinTwoSecondsWhileMostBrokersAreSlow() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        produceValue(orders, "first");
+        assertThat(getState(orders).leaderId()).isOne();
+
+        List.of(1, 4, 5, 6).forEach(brokerId -> getNode(brokerId).setBlockedLoops(name -> name.startsWith("shard-")));
+        runForSeconds(3);
+
+        assertPromise(() -> assertThat(getState(orders).leaderId()).isIn(2, 3));
+    }
+}

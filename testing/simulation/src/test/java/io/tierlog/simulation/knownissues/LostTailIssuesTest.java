@@ -1,0 +1,206 @@
+package io.tierlog.simulation.knownissues;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulatedio.SimulatedNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Open bugs that lose acknowledged writes when several disks are lost, old or damaged. */
+class LostTailIssuesTest extends KnownIssueFixture {
+    private static final String VALUE = "acknowledged";
+
+    @Test
+    @ExpectedFailure("By default, a write is acknowledged before the bucket has it")
+    void keepsAnAcknowledgedRecordAfterTheLossOfEveryDisk() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        produceValue(orders, "first");
+        runForSeconds(3);
+        store.setOutage(true);
+        Optional<Long> offset = tryProduceBatch(orders, createBatch(VALUE));
+        eraseBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        Map<Long, String> values = consumeValues(orders);
+        assertThat(values).containsValue("first");
+        assertPromise(() -> offset.ifPresent(acknowledged -> assertThat(values).containsEntry(acknowledged, VALUE)));
+    }
+
+    @Test
+    @ExpectedFailure("An offset commit does not wait for the bucket, even if its topic has remote.ack.enable")
+    void keepsAnOffsetCommitAsDurablyAsARecord() {
+        createOffsetsTopic();
+        createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        assertThat(commitOffset("billing", 1)).isTrue();
+        runForSeconds(3);
+        store.setOutage(true);
+        long acknowledgedOffset = commitOffset("billing", 2) ? 2 : 1;
+        eraseBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        long offset = fetchCommittedOffset("billing");
+        assertPromise(() -> assertThat(offset).isGreaterThanOrEqualTo(acknowledgedOffset));
+    }
+
+    @Test
+    @ExpectedFailure("During a store outage, old disks are elected although they lack what was committed without a quorum")
+    void reusesNoOffsetAfterEveryDiskIsRolledBack() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        rollBackDisksAfter(orders, () -> produceValue(orders, VALUE));
+
+        Map<Long, String> values = resumeWrites(orders);
+        assertPromise(() -> assertThat(values).containsEntry(1L, VALUE));
+    }
+
+    @Test
+    @ExpectedFailure("An election ignores the bucket if remote.ack.enable has been switched off since the write")
+    void keepsARemotelyAcknowledgedRecordAfterTheSettingIsSwitchedOff() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        rollBackDisksAfter(orders, () -> produceValue(orders, VALUE));
+        assertThat(getState(orders).hasWritableLeader()).isFalse();
+        changeSettings(orders, LOCAL_ACK);
+        runForSeconds(15);
+
+        Map<Long, String> values = resumeWrites(orders);
+        assertPromise(() -> assertThat(values).containsEntry(1L, VALUE));
+    }
+
+    @Test
+    @ExpectedFailure("With remote.ack.enable, old disks reuse the offset of a record that was read but not acknowledged")
+    void reusesNoOffsetThatAConsumerHasRead() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        Map<Long, String> observed = new TreeMap<>();
+        rollBackDisksAfter(orders, () -> {
+            store.setOutage(true);
+            sendBatch(cluster.connectToBroker(1), orders, createBatch("read"), true);
+            observed.putAll(consumeValues(orders));
+        });
+
+        Map<Long, String> values = resumeWrites(orders);
+        values.keySet().retainAll(observed.keySet());
+        assertPromise(() -> assertThat(observed).containsAllEntriesOf(values));
+    }
+
+    @Test
+    @ExpectedFailure("Damage to the last WAL frame passes as a torn write, and its replica is elected alone")
+    void reusesNoOffsetAfterDamageToTheLastWalFrame() throws IOException {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        runForSeconds(3);
+        store.setOutage(true);
+        disconnectFromControllers(FIRST_BROKERS);
+        long offset = produceValue(orders, VALUE);
+        killBrokers(FIRST_BROKERS);
+        for (int brokerId : FIRST_BROKERS) {
+            corruptValueInWal(getNode(brokerId).getDisk());
+            simulation.getNetwork().resetConnections(getNode(brokerId));
+        }
+        simulation.getNetwork().healAll();
+        recoverPartitions();
+
+        long nextOffset = produceValue(orders, "later");
+        assertPromise(() -> assertThat(nextOffset).isGreaterThan(offset));
+    }
+
+    @Test
+    @ExpectedFailure("A recovery waits only 700 ms for the report of a removed replica")
+    void recoversTheLogOfARemovedReplicaThatReportsLate() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        refuseStoreCalls(call -> call.sizeBytes() > 0 && !call.key().startsWith("metadata/"));
+        produceValue(orders, VALUE);
+        killBrokers(List.of(3));
+        List<Integer> replicas = List.of(1, 2, 4);
+        sendToController(new ControllerRequest.ReassignPartition(orders, replicas));
+        simulation.runUntil(() -> getState(orders).replicas().equals(replicas));
+        eraseBrokers(replicas);
+        startBrokers(replicas);
+        store.clearFaults();
+        runForSeconds(15);
+        for (int attempt = 0; !getState(orders).hasWritableLeader(); attempt++) {
+            assertThat(attempt).isLessThan(3_000);
+            // The earlier requests are refused, because broker 3 does not run.
+            if (attempt == 100) {
+                getNode(3).setWorkerLatency(Duration.ofMillis(50), Duration.ofMillis(100));
+                getNode(3).setReceiveDelay(Duration.ofMillis(100));
+                cluster.getBroker(3).startBroker();
+            }
+            cluster.sendToController(new ControllerRequest.RecoverPartition(orders));
+            simulation.runFor(Duration.ofMillis(20));
+        }
+
+        Map<Long, String> values = consumeValues(orders);
+        assertPromise(() -> assertThat(values).as("records, with gaps=%s", getRemoteLog(orders).gaps()).containsValue(VALUE));
+    }
+
+    @Test
+    @ExpectedFailure("Replicas that a recovery has left out acknowledge writes inside its gap")
+    void acknowledgesNoWriteInsideAGap() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        produceValue(orders, "first");
+        killBrokers(List.of(3));
+        produceValue(orders, "second");
+        runForSeconds(3);
+        List<Integer> isolatedIds = List.of(1, 2);
+        disconnectFromControllers(isolatedIds);
+        isolatedIds.forEach(brokerId -> simulation.getNetwork().partition(getNode(brokerId), getNode(3)));
+        startBrokers(List.of(3));
+        runForSeconds(20);
+        simulation.await(cluster.connectToBroker(3).callBroker(_ -> cluster.getBroker(3).findReadyBroker().getControllerClient()
+                .sendRequest(new ControllerRequest.RecoverPartition(orders, isolatedIds, false)), Duration.ofSeconds(20)));
+        simulation.runUntil(() -> !getRemoteLog(orders).gaps().isEmpty());
+        runForSeconds(5);
+        OffsetRange gap = getRemoteLog(orders).gaps().getLast();
+
+        Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch(VALUE), true));
+
+        assertPromise(() -> assertThat(offset.filter(gap::containsOffset)).as("acknowledged offset in gap=%s", gap).isEmpty());
+    }
+
+    /** Runs {@code writes} without a quorum, and starts the replicas with their earlier disks during a store outage. */
+    private void rollBackDisksAfter(PartitionId partitionId, Runnable writes) {
+        produceValue(partitionId, "first");
+        runForSeconds(5);
+        List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream().map(brokerId -> getNode(brokerId).getDisk().takeSnapshot()).toList();
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+        writes.run();
+        runForSeconds(3);
+        killBrokers(FIRST_BROKERS);
+        FIRST_BROKERS.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 1)));
+        store.setOutage(true);
+        cluster.getControllers().startControllers();
+        startBrokers(FIRST_BROKERS);
+        runForSeconds(15);
+    }
+
+    private Map<Long, String> resumeWrites(PartitionId partitionId) {
+        recoverPartitions();
+        produceValue(partitionId, "later");
+        Map<Long, String> values = consumeValues(partitionId);
+        assertThat(values).containsValues("first", "later");
+        return values;
+    }
+
+    private static void corruptValueInWal(SimulatedDisk disk) throws IOException {
+        int corruptedCount = 0;
+        for (Path path : disk.listFiles()) {
+            int position = new String(disk.getFileAccess().readFile(path), StandardCharsets.ISO_8859_1).indexOf(VALUE);
+            if (position >= 0 && path.toString().contains("/wal/")) {
+                disk.corruptFile(path, position);
+                corruptedCount++;
+            }
+        }
+        assertThat(corruptedCount).isOne();
+    }
+}

@@ -1,0 +1,140 @@
+package io.tierlog.simulation.knownissues;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.SimulatedBucket;
+import io.tierlog.simulatedio.SimulatedNode;
+import io.tierlog.simulatedio.StoreCall;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Open bugs of {@code restore}. */
+class RestoreIssuesTest extends KnownIssueFixture {
+    @Test
+    @ExpectedFailure("After a restore, a coordinator replays the records before a range whose upload was skipped")
+    void revivesNoDeletedGroup() {
+        restoreAfterSkippedUploads(call -> call.key().startsWith("data/"));
+
+        long offset = fetchCommittedOffset("deleted");
+        assertPromise(() -> assertThat(offset).isEqualTo(-1));
+    }
+
+    @Test
+    @ExpectedFailure("After a restore, a range whose upload was skipped since the snapshot counts as lost")
+    void reportsNoLossWithEveryDiskIntact() {
+        PartitionId offsetsPartition = restoreAfterSkippedUploads(_ -> true);
+
+        assertPromise(() -> assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty());
+    }
+
+    @Test
+    @ExpectedFailure("After a restore, a deleted topic keeps the name of its successor if its brokers start first")
+    void givesARecreatedTopicItsName() {
+        PartitionId deleted = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(deleted, "deleted");
+        runForSeconds(5);
+        store.setOutage(true);
+        cluster.sendToController(new ControllerRequest.DeleteTopic(deleted.topicId()));
+        runForSeconds(2);
+        PartitionId current = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
+        produceValue(current, "current");
+        restoreControllers();
+        startBrokers(FIRST_BROKERS);
+        runForSeconds(5);
+        startBrokers(LAST_BROKERS);
+        runForSeconds(15);
+
+        Map<Long, String> values = consumeValues(new PartitionId(cluster.getImage().getTopic("orders").topicId(), 0));
+        assertPromise(() -> assertThat(values.values()).containsExactly("current"));
+    }
+
+    @Test
+    @ExpectedFailure("A topic that no snapshot has vanishes with its disks, without a gap")
+    void knowsEveryTopicThatHasAcknowledgedARecord() {
+        runForSeconds(5);
+        store.setOutage(true);
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        Optional<Long> offset = tryProduceBatch(orders, createBatch("first"));
+        eraseBrokers(ALL_BROKERS);
+        restoreControllers();
+        recoverPartitions();
+
+        assertPromise(() -> offset.ifPresent(_ -> assertThat(cluster.getImage().getPartition(orders)).as("the partition").isNotNull()));
+    }
+
+    @Test
+    @ExpectedFailure("After a restore, the default recovery keeps records that a later leader had replaced")
+    void servesNoOtherRecordAtAnOffsetThatWasRead() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        List<Integer> followerIds = List.of(2, 3);
+        produceValue(orders, "first");
+        cluster.flushPartition(orders, false);
+        runForSeconds(5);
+        store.setOutage(true);
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+        killBrokers(followerIds);
+        simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("uncommitted"), false));
+        killBrokers(List.of(1));
+        cluster.getControllers().startControllers();
+        startBrokers(followerIds);
+        runForSeconds(20);
+        produceValue(orders, "committed");
+        assertThat(consumeValues(orders)).containsEntry(1L, "committed");
+        eraseBrokers(followerIds);
+        restoreControllers();
+        recoverPartitions();
+
+        Map<Long, String> values = consumeValues(orders);
+        assertThat(values).containsValue("first");
+        assertPromise(() -> assertThat(values).doesNotContainEntry(1L, "uncommitted"));
+    }
+
+    @Test
+    @ExpectedFailure("The placeholder of an object that was missing during a restore ignores the object's return")
+    void servesAnObjectThatIsPutBackAfterARestore() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of("segment.ms", "1000", "local.retention.ms", "1"));
+        refuseStoreCalls(call -> call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
+        List<String> expectedValues = List.of("first", "second", "third");
+        for (String value : expectedValues) {
+            long offset = produceValue(orders, value);
+            simulation.runUntil(() -> FIRST_BROKERS.stream().allMatch(brokerId -> cluster.getBroker(brokerId).findLog(orders).getStartOffset() > offset));
+        }
+        runForSeconds(15);
+        SimulatedBucket bucket = store.getBucket();
+        String key = bucket.getKeys().stream().filter(name -> name.endsWith(".segment")).toList().get(1);
+        byte[] content = bucket.findObject(key);
+        bucket.removeObject(key);
+        restoreControllers();
+        recoverPartitions();
+        bucket.putObject(key, content);
+        runForSeconds(60);
+
+        Map<Long, String> values = consumeValues(orders);
+        assertThat(values).containsValue("first");
+        assertPromise(() -> assertThat(values.values()).containsExactlyElementsOf(expectedValues));
+    }
+
+    /** Restores with every broker disk, after the deletion of a group in a range of the offsets topic that is never uploaded. */
+    private PartitionId restoreAfterSkippedUploads(Predicate<StoreCall> isRefused) {
+        PartitionId offsetsPartition = createOffsetsTopic();
+        createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        assertThat(commitOffset("deleted", 100)).isTrue();
+        cluster.flushPartition(offsetsPartition, false);
+        refuseStoreCalls(isRefused);
+        assertThat(callCoordinator(coordinator -> coordinator.deleteGroup("deleted"))).isPresent();
+        commitOffsetsUntil(() -> !getRemoteLog(offsetsPartition).gaps().isEmpty());
+        runForSeconds(120);
+        assertThat(fetchCommittedOffset("deleted")).isEqualTo(-1);
+        assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
+        restoreControllers();
+        startBrokers(ALL_BROKERS);
+        cluster.waitUntilHealthy();
+        runForSeconds(5);
+        return offsetsPartition;
+    }
+}
