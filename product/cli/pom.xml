@@ -34,6 +34,11 @@
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

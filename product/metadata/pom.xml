@@ -22,5 +22,10 @@
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-smile</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,7 @@
 package io.tierlog.simulation.knownissues;
 
+import java.util.function.Predicate;
+
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;

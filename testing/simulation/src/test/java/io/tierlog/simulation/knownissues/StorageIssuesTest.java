@@ -1,0 +1,104 @@
+package io.tierlog.simulation.knownissues;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.SimulatedBucket;
+import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulatedio.StoreCall;
+import io.tierlog.tiering.context.RemoteChain;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Open bugs with missing files and objects, and with state that grows. */
+class StorageIssuesTest extends KnownIssueFixture {
+    @Test
+    @ExpectedFailure("A replica that starts without its segment files joins the ISR, and is elected")
+    void electsNoReplicaWithoutItsSegmentFiles() throws IOException {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        produceValue(orders, "first");
+        // A checkpoint frees the WAL.
+        runForSeconds(60);
+        killBrokers(List.of(3));
+        SimulatedDisk disk = getNode(3).getDisk();
+        List<Path> paths = disk.listFiles().stream().filter(path -> path.toString().contains("/logs/" + orders)).toList();
+        assertThat(paths).isNotEmpty();
+        for (Path path : paths) {
+            disk.getFileAccess().delete(path);
+        }
+        startBrokers(List.of(3));
+        runForSeconds(15);
+        cluster.waitUntilHealthy();
+        killBrokers(List.of(1, 2));
+        runForSeconds(15);
+
+        Map<Long, String> values = consumeValues(orders);
+        assertPromise(() -> assertThat(values).containsValue("first"));
+    }
+
+    @Test
+    @ExpectedFailure("A purge takes a missing manifest page for an empty one, and leaves its segments")
+    void purgesTheSegmentsOfAPageThatIsMissingForAWhile() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        for (int index = 0; index < 20; index++) {
+            produceValue(orders, "purged");
+            cluster.flushPartition(orders, false);
+        }
+        runForSeconds(60);
+        SimulatedBucket bucket = store.getBucket();
+        RemoteLog remoteLog = getRemoteLog(orders);
+        String pageKey = new RemoteChain(cluster.getImage().clusterId(), orders, remoteLog).formatPageKey(remoteLog.pages().getFirst());
+        byte[] content = bucket.findObject(pageKey);
+        bucket.removeObject(pageKey);
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        sendToController(new ControllerRequest.PurgeTopic(orders.topicId()));
+        runForSeconds(60);
+        bucket.putObject(pageKey, content);
+        simulation.runUntil(() -> cluster.getImage().deletionQueue().deletions().isEmpty());
+
+        assertPromise(() -> assertThat(bucket.getKeys().stream().filter(key -> key.endsWith(".segment")).count()).as("segment objects").isZero());
+    }
+
+    @Test
+    @ExpectedFailure("A metadata snapshot that newer ones replace during its check is reported as missing")
+    void reportsNoReplacedSnapshotAsMissing() {
+        createTopic("orders", FIRST_BROKERS, Map.of());
+        runForSeconds(20);
+        List<String> heldKeys = new ArrayList<>();
+        Set<String> existingKeys = Set.copyOf(store.getBucket().getKeys());
+        store.holdCalls(call -> call.operation() == StoreCall.Operation.GET && call.key().contains("/snapshot_") && existingKeys.contains(call.key()) && heldKeys.add(call.key()));
+        simulation.runUntil(() -> !heldKeys.isEmpty());
+        for (int index = 0; store.getBucket().getKeys().containsAll(heldKeys); index++) {
+            assertThat(index).isLessThan(100);
+            createTopic("topic-" + index, FIRST_BROKERS, Map.of());
+        }
+        store.releaseCalls();
+        runForSeconds(10);
+
+        double failureCount = cluster.getControllers().getQuorum().getLeader().getEnvironment().metrics().getValue("controller_bucket_failures_total");
+        assertPromise(() -> assertThat(failureCount).isZero());
+    }
+
+    @Test
+    @ExpectedFailure("A log keeps the marker of every leader epoch, also of those without a record")
+    void boundsTheEpochHistoryOfAnIdlePartition() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        produceValue(orders, "first");
+        int changeCount = 200;
+        while (getState(orders).leaderEpoch() < changeCount) {
+            assertThat(retryCall(() -> cluster.sendToController(new ControllerRequest.ResignLeadership(orders, getState(orders).leaderEpoch())))).isPresent();
+            runForSeconds(1);
+        }
+        runForSeconds(60);
+
+        assertPromise(() -> assertThat(cluster.getBroker(1).findLog(orders).getEpochs().size()).isLessThan(changeCount));
+    }
+}

@@ -1,0 +1,95 @@
+package io.tierlog.systemtests.recovery;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.CommandResult;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Open bugs of {@code verify}, {@code partition export} and {@code restore}. */
+class RecoveryCommandIssuesTest extends DiskSwapFixture {
+    @Test
+    @ExpectedFailure("verify takes the end of an open tail stream from the listing")
+    void failsVerificationWithoutTheNewestTailObjects() throws Exception {
+        clients = cluster.start();
+        clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3).configs(Map.of("remote.ack.enable", "true")));
+        produceValues(10);
+        cluster.runCommand("verify").requireSuccess();
+        List<ObjectStore.ObjectSummary> objects = cluster.listObjects("tail/");
+        assertThat(objects).isNotEmpty();
+        for (ObjectStore.ObjectSummary object : objects) {
+            Files.delete(cluster.getObjectFile(object.key()));
+        }
+
+        CommandResult result = cluster.runCommand("verify");
+
+        assertPromise(() -> result.requireExitCode(1));
+    }
+
+    @Test
+    @ExpectedFailure("partition export prints aborted records and transaction markers")
+    void exportsOnlyCommittedRecords() throws Exception {
+        startCluster(3);
+        try (var producer = clients.createProducer(Map.of("transactional.id", "worker"))) {
+            producer.initTransactions();
+            RecoveryData.refuseUploads(cluster, "/(tail|data)/");
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "aborted")).get();
+            producer.abortTransaction();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "committed")).get();
+            producer.commitTransaction();
+        }
+        Conditions.waitUntil("both markers are committed", () -> clients.getOffset(PARTITION, OffsetSpec.latest()) >= 4);
+        killBrokers(1, 2, 3);
+        detachDisk(1, "volume");
+        eraseBrokers(2, 3);
+        cluster.getStoreFaults().setRules();
+        cluster.startNodes();
+        awaitReadOnlyElection();
+        runRecovery("--accept-data-loss").requireSuccess();
+        clients.waitForFullIsr(PARTITION.topic());
+        mountDisk(1, "volume");
+        cluster.startNodes();
+        clients.waitForFullIsr(PARTITION.topic());
+
+        List<String> lines = cluster.runCommand("partition", "export", "--topic", PARTITION.topic(), "--partition", "0").requireSuccess().stdout().lines().toList();
+
+        assertThat(lines).contains("committed");
+        assertPromise(() -> assertThat(lines).containsExactly("committed"));
+    }
+
+    @Test
+    @ExpectedFailure("restore does not notice running brokers whose controllers are paused")
+    void refusesARestoreWhileBrokersAcknowledgeWrites(@TempDir Path directory) throws Exception {
+        startCluster(3);
+        produceValues(1);
+        NodeName controller = NodeName.nameController(1);
+        Path configFile = Files.write(directory.resolve("controller.properties"), List.of(
+                "role=controller", "node.id=1", "data.directory=" + directory.resolve("data"),
+                "controllers=1@" + cluster.getLayout().getAddress(controller),
+                "store.bucket=" + TestCluster.BUCKET, "store.endpoint=" + cluster.getDirectStoreEndpoint()));
+        try (var producer = clients.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "before the pause")).get();
+            cluster.pauseNodes(controller);
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "during the pause")).get();
+        }
+
+        CommandResult result = Programs.runTierlog("restore", "--config", configFile.toString());
+
+        assertPromise("but was: 0", () -> result.requireExitCode(1));
+    }
+}
