@@ -1,5 +1,7 @@
 package io.tierlog.simulation.knownissues;
 
+import io.tierlog.coordinator.state.CommitSender;
+
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.LogService;
 import io.tierlog.broker.fetch.ReadSession;
@@ -214,9 +216,8 @@ abstract class KnownIssueFixture {
     }
 
     <T> Optional<T> callCoordinator(Function<GroupCoordinator, CompletableFuture<T>> request) {
-        PartitionId offsetsPartition = new PartitionId(cluster.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0);
         return retryCall(() -> {
-            ClientConnection connection = cluster.connectToLeader(offsetsPartition);
+            ClientConnection connection = cluster.connectToLeader(getOffsetsPartition());
             return connection.callBroker(_ -> request.apply(cluster.getBroker(connection.getBrokerId()).getCoordinator()), CALL_TIMEOUT);
         });
     }
@@ -226,7 +227,7 @@ abstract class KnownIssueFixture {
         OffsetCommitRequestData request = new OffsetCommitRequestData().setGroupId(groupId).setGenerationIdOrMemberEpoch(-1)
                 .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic().setName("orders")
                         .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset)))));
-        return callCoordinator(coordinator -> coordinator.commitOffsets(request).thenApply(response -> {
+        return callCoordinator(coordinator -> coordinator.commitOffsets(request, new CommitSender("consumer", null, getNode(getState(getOffsetsPartition()).leaderId()).getEnvironment().clock().getMonotonicNanos())).thenApply(response -> {
             Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode()).maybeThrow();
             return response;
         })).isPresent();
@@ -250,6 +251,10 @@ abstract class KnownIssueFixture {
             assertThat(commitOffset("unrelated", offset)).isTrue();
             simulation.runFor(Duration.ofMillis(100));
         }
+    }
+
+    private PartitionId getOffsetsPartition() {
+        return new PartitionId(cluster.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0);
     }
 
     private static CompletableFuture<Map<Long, String>> fetchValues(LogService service, PartitionId partitionId, long offset) {

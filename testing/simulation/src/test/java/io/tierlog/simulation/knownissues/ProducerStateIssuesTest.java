@@ -45,10 +45,7 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
     void storesNoDeletedBatchAgainAfterTheLossOfEveryDisk() {
         MemoryRecords batch = createBatch(producerId, 0, "retried");
         assertThat(tryProduceBatch(orders, batch)).isPresent();
-        cluster.flushPartition(orders, false);
-        cluster.awaitLeaderCall(orders, service -> service.deleteRecords(orders, -1, 1, 2_000));
-        sendToController(new ControllerRequest.PurgeTopic(orders.topicId()));
-        runForSeconds(30);
+        purgeFirstRecord();
         eraseBrokers(FIRST_BROKERS);
         recoverPartitions();
 
@@ -96,5 +93,23 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
         long offset = tryProduceBatch(orders, batch).orElseThrow();
 
         assertPromise(() -> assertThat(offset).as("offset of the retry").isEqualTo(originalOffset));
+    }
+
+    @Test
+    @ExpectedFailure("Other records with a reused sequence and the same timestamp count as a duplicate of a deleted batch")
+    void acknowledgesNoOtherRecordAsADuplicateOfADeletedBatch() {
+        assertThat(tryProduceBatch(orders, createBatch(producerId, 0, "first"))).contains(0L);
+        purgeFirstRecord();
+
+        Optional<Long> offset = tryProduceBatch(orders, createBatch(producerId, 0, "other"));
+
+        assertPromise(() -> assertThat(offset).isNotEqualTo(Optional.of(0L)));
+    }
+
+    private void purgeFirstRecord() {
+        cluster.flushPartition(orders, false);
+        cluster.awaitLeaderCall(orders, service -> service.deleteRecords(orders, -1, 1, 2_000));
+        sendToController(new ControllerRequest.PurgeTopic(orders.topicId()));
+        runForSeconds(30);
     }
 }

@@ -1,5 +1,9 @@
 package io.tierlog.simulation.knownissues;
 
+import io.tierlog.objectformat.ObjectKeys;
+
+import io.tierlog.metadata.RemoteSegment;
+
 import java.util.function.Predicate;
 
 import io.tierlog.common.PartitionId;
@@ -27,11 +31,11 @@ class RestoreIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After a restore, a range whose upload was skipped since the snapshot counts as lost")
-    void reportsNoLossWithEveryDiskIntact() {
+    void reportsNoSupersededCommitAsLost() {
         PartitionId offsetsPartition = restoreAfterSkippedUploads(_ -> true);
 
-        assertPromise(() -> assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty());
+        assertThat(getRemoteLog(offsetsPartition).gaps()).isNotEmpty();
+assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
     }
 
     @Test
@@ -108,7 +112,7 @@ class RestoreIssuesTest extends KnownIssueFixture {
         }
         runForSeconds(15);
         SimulatedBucket bucket = store.getBucket();
-        String key = bucket.getKeys().stream().filter(name -> name.endsWith(".segment")).toList().get(1);
+        String key = bucket.getKeys().stream().filter(name -> name.endsWith(".segment") && ObjectKeys.parseKey(name).upload().startOffset() == 1).findFirst().orElseThrow();
         byte[] content = bucket.findObject(key);
         bucket.removeObject(key);
         restoreControllers();
@@ -119,6 +123,40 @@ class RestoreIssuesTest extends KnownIssueFixture {
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
         assertPromise(() -> assertThat(values.values()).containsExactlyElementsOf(expectedValues));
+    }
+
+    @Test
+    @ExpectedFailure("After a restore without two broker disks, a partition with two complete replicas gets a gap")
+    void reportsNoLossOfAPartitionWithTwoCompleteReplicas() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        produceValue(orders, "first");
+        runForSeconds(5);
+        eraseBrokers(List.of(3, 4));
+        restoreControllers();
+        recoverPartitions();
+
+        assertThat(consumeValues(orders)).containsValue("first");
+        assertPromise(() -> assertThat(getRemoteLog(orders).listLostRanges()).isEmpty());
+    }
+
+    @Test
+    @ExpectedFailure("After a restore, a partition that only new brokers know can be added again before they start")
+    void reusesNoOffsetOfAPartitionOnBrokersThatTheSnapshotLacks() {
+        killBrokers(LAST_BROKERS);
+        LAST_BROKERS.forEach(brokerId -> sendToController(new ControllerRequest.UnregisterBroker(brokerId)));
+        PartitionId added = new PartitionId(createTopic("orders", FIRST_BROKERS, LOCAL_ACK).topicId(), 1);
+        store.setOutage(true);
+        killBrokers(FIRST_BROKERS);
+        startBrokers(LAST_BROKERS);
+        sendToController(new ControllerRequest.CreatePartitions(added.topicId(), 2, List.of(LAST_BROKERS), false));
+        long offset = produceValue(added, "first");
+        restoreControllers();
+        startBrokers(FIRST_BROKERS);
+        sendToController(new ControllerRequest.CreatePartitions(added.topicId(), 2, List.of(FIRST_BROKERS), false));
+
+        long nextOffset = produceValue(added, "second");
+
+        assertPromise(() -> assertThat(nextOffset).isGreaterThan(offset));
     }
 
     /** Restores with every broker disk, after the deletion of a group in a range of the offsets topic that is never uploaded. */

@@ -1,5 +1,7 @@
 package io.tierlog.simulation.knownissues;
 
+import io.tierlog.metadata.rpc.ControllerRequest;
+
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.simulatedio.ExpectedFailure;
