@@ -1,5 +1,8 @@
 package io.tierlog.controller;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.LogEntry;
@@ -7,8 +10,6 @@ import io.tierlog.simulatedio.ExpectedFailure;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** An open bug of the check that halts a controller whose log lacks an entry of a broker. */
 class ControllerStateIssuesTest {
@@ -21,13 +22,17 @@ class ControllerStateIssuesTest {
     void detectsTheLossOfTheLastEntryOfALeadership() {
         applyEntry(new MetadataPosition(1, 84));
         applyEntry(new MetadataPosition(2, 87));
-        assertThat(state.containsEntry(new AppliedPosition(CLUSTER_ID, 0, new MetadataPosition(1, 84), 1))).isTrue();
+        assertThat(state.containsEntry(new AppliedPosition(CLUSTER_ID, 0, new MetadataPosition(1, 84), 1)))
+                .isTrue();
 
-        assertPromise(() -> assertThat(state.containsEntry(new AppliedPosition(CLUSTER_ID, 0, new MetadataPosition(1, 85), 1))).isFalse());
+        assertPromise(() -> assertThat(
+                        state.containsEntry(new AppliedPosition(CLUSTER_ID, 0, new MetadataPosition(1, 85), 1)))
+                .isFalse());
     }
 
     /** The term is also the leadership id. */
     private void applyEntry(MetadataPosition position) {
-        state = state.applyEntry(position, new LogEntry(position.term(), position.term(), state.getIndex(), 0, List.of()));
+        state = state.applyEntry(
+                position, new LogEntry(position.term(), position.term(), state.getIndex(), 0, List.of()));
     }
 }

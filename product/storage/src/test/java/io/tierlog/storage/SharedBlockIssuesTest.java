@@ -1,5 +1,9 @@
 package io.tierlog.storage;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.BatchBlock;
@@ -10,16 +14,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 /** An open bug of the blocks that followers take from their leader. */
 class SharedBlockIssuesTest implements LocalLog.Listener {
     private final List<SharedBlock> blocks = new ArrayList<>();
 
     @Test
-    @ExpectedFailure("A follower stores a block that was damaged in the leader's memory before its checksum was computed")
+    @ExpectedFailure(
+            "A follower stores a block that was damaged in the leader's memory before its checksum was computed")
     void keepsAnIntactCopyOnAFollower() throws IOException {
         SimulatedStorage leader = new SimulatedStorage();
         SimulatedStorage follower = new SimulatedStorage();
@@ -36,12 +38,23 @@ class SharedBlockIssuesTest implements LocalLog.Listener {
         int index = damaged.readableBytes() / 2;
         damaged.setByte(index, damaged.getByte(index) ^ 1);
 
-        follower.log.addLeaderBlock(new SharedBlock(0, new BatchBlock(block.endOffset(), block.maxTimestamp(), block.startChecksum(), block.endChecksum(),
-                block.batchCount(), block.sizeBytes(), Checksums.computeCrc32c(damaged.nioBuffer()), damaged)));
+        follower.log.addLeaderBlock(new SharedBlock(
+                0,
+                new BatchBlock(
+                        block.endOffset(),
+                        block.maxTimestamp(),
+                        block.startChecksum(),
+                        block.endChecksum(),
+                        block.batchCount(),
+                        block.sizeBytes(),
+                        Checksums.computeCrc32c(damaged.nioBuffer()),
+                        damaged)));
         follower.simulation.runFor(Duration.ofMinutes(1));
         follower.restartNode();
 
-        assertPromise("CorruptDataException", () -> assertThatCode(follower::readAllBatches).doesNotThrowAnyException());
+        assertPromise(
+                "CorruptDataException",
+                () -> assertThatCode(follower::readAllBatches).doesNotThrowAnyException());
     }
 
     @Override

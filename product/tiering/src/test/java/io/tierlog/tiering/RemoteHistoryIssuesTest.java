@@ -1,6 +1,11 @@
 package io.tierlog.tiering;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.Checksums;
 import io.tierlog.simulatedio.ExpectedFailure;
@@ -13,30 +18,26 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-
-import org.apache.kafka.common.record.internal.Records;
-import java.util.zip.GZIPOutputStream;
-import io.netty.buffer.ByteBufOutputStream;
 
 /** Open bugs of the scrubber, compaction and cold reads. */
 class RemoteHistoryIssuesTest {
     @Test
-    @ExpectedFailure("The scrubber reads a manifest page from the cache, and so misses its damage")
     void reportsOrRepairsADamagedPage() {
-        TieringFixture fixture = new TieringFixture(1, "events", 1, TieringFixture.createTinyConfig(new ScrubConfig(1 << 20, Duration.ofSeconds(5))));
+        TieringFixture fixture = new TieringFixture(
+                1, "events", 1, TieringFixture.createTinyConfig(new ScrubConfig(1 << 20, Duration.ofSeconds(5))));
         fixture.writeSegments(0, 6, 1, 100);
         fixture.waitUntilUploaded();
         fixture.simulation.runFor(Duration.ofMinutes(1));
-        String key = fixture.getChain(0).formatPageKey(fixture.getRemoteLog(0).pages().getFirst());
+        String key = fixture.getChain(0)
+                .formatPageKey(fixture.getRemoteLog(0).pages().getFirst());
         SimulatedBucket bucket = fixture.store.getBucket();
         byte[] intactContent = bucket.findObject(key).clone();
 
@@ -44,7 +45,9 @@ class RemoteHistoryIssuesTest {
         fixture.simulation.runFor(Duration.ofMinutes(2));
 
         boolean reported = fixture.leader.tiering.getStatus().damagedObjects().contains(key);
-        assertPromise(() -> assertThat(reported || Arrays.equals(bucket.findObject(key), intactContent)).as("reported or repaired").isTrue());
+        assertThat(reported || Arrays.equals(bucket.findObject(key), intactContent))
+                .as("reported or repaired")
+                .isTrue();
     }
 
     @Test
@@ -53,7 +56,8 @@ class RemoteHistoryIssuesTest {
         TieringFixture fixture = new TieringFixture(1, 1, "cleanup.policy=compact", "min.cleanable.dirty.ratio=0");
         int keyCount = 100;
         IntStream.range(0, keyCount).forEach(key -> writeKeyedSegment(fixture, key));
-        fixture.simulation.runUntil(() -> fixture.getRemoteLog(0).getCompaction().cleanEndOffset() == keyCount);
+        fixture.simulation.runUntil(
+                () -> fixture.getRemoteLog(0).getCompaction().cleanEndOffset() == keyCount);
         // One read of the partition takes about 20 s, and each leader lasts 10 s.
         fixture.store.setDownloadBytesPerSecond(5_000);
 
@@ -64,12 +68,16 @@ class RemoteHistoryIssuesTest {
         }
         long cleanEndOffset = fixture.getRemoteLog(0).getCompaction().cleanEndOffset();
 
-        fixture.simulation.runUntil(() -> fixture.getRemoteLog(0).getCompaction().cleanEndOffset() > keyCount);
-        assertPromise(() -> assertThat(cleanEndOffset).as("cleanEndOffset after 10 minutes of leader changes").isGreaterThan(keyCount));
+        fixture.simulation.runUntil(
+                () -> fixture.getRemoteLog(0).getCompaction().cleanEndOffset() > keyCount);
+        assertPromise(() -> assertThat(cleanEndOffset)
+                .as("cleanEndOffset after 10 minutes of leader changes")
+                .isGreaterThan(keyCount));
     }
 
     @Test
-    @ExpectedFailure("A batch that 0.1.0 stored with a second gzip member is served, although librdkafka skips that member")
+    @ExpectedFailure(
+            "A batch that 0.1.0 stored with a second gzip member is served, although librdkafka skips that member")
     void servesNoBatchWithASecondGzipMember() throws IOException {
         TieringFixture fixture = new TieringFixture(1, 1);
         ByteBuf plain = TestBatches.createBatch(fixture.random, Compression.NONE, 100, true, 1000, 1000);
@@ -81,8 +89,11 @@ class RemoteHistoryIssuesTest {
             }
         }
         int attributesIndex = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
-        batch.setInt(Records.SIZE_OFFSET, batch.readableBytes() - Records.LOG_OVERHEAD).setShort(attributesIndex, CompressionType.GZIP.id);
-        batch.setInt(DefaultRecordBatch.CRC_OFFSET, Checksums.computeCrc32c(batch.nioBuffer(attributesIndex, batch.readableBytes() - attributesIndex)));
+        batch.setInt(Records.SIZE_OFFSET, batch.readableBytes() - Records.LOG_OVERHEAD)
+                .setShort(attributesIndex, CompressionType.GZIP.id);
+        batch.setInt(
+                DefaultRecordBatch.CRC_OFFSET,
+                Checksums.computeCrc32c(batch.nioBuffer(attributesIndex, batch.readableBytes() - attributesIndex)));
         assertThat(MemoryRecords.readableRecords(batch.nioBuffer()).records()).hasSize(2);
         fixture.appendBatch(0, batch);
         fixture.leader.closeSegment(0);
@@ -90,7 +101,8 @@ class RemoteHistoryIssuesTest {
         fixture.waitUntilUploaded();
 
         ByteBuf served = fixture.simulation.await(fixture.startRead(0, 0, 4096, "consumer"));
-        Throwable refusal = catchThrowable(() -> new BatchValidator().validateBatch(served, 4096, BatchValidator.CREATE_TIME, TimestampRange.UNLIMITED));
+        Throwable refusal = catchThrowable(() ->
+                new BatchValidator().validateBatch(served, 4096, BatchValidator.CREATE_TIME, TimestampRange.UNLIMITED));
         served.release();
 
         assertPromise("(?i)gzip", () -> assertThat(refusal).isNull());
@@ -99,7 +111,11 @@ class RemoteHistoryIssuesTest {
     private static void writeKeyedSegment(TieringFixture fixture, int key) {
         byte[] value = new byte[1_000];
         fixture.random.nextBytes(value);
-        fixture.appendBatch(0, Unpooled.copiedBuffer(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1000, new byte[] {(byte) key}, value)).buffer()));
+        fixture.appendBatch(
+                0,
+                Unpooled.copiedBuffer(MemoryRecords.withRecords(
+                                Compression.NONE, new SimpleRecord(1000, new byte[] {(byte) key}, value))
+                        .buffer()));
         fixture.leader.closeSegment(0);
         fixture.leader.commitLog(0);
     }

@@ -1,12 +1,13 @@
 package io.tierlog.metadata.decision;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.tierlog.common.PartitionId;
 import io.tierlog.simulatedio.ExpectedFailure;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 /** An open bug of broker registration. */
 class RegistrationIssuesTest {

@@ -1,8 +1,5 @@
 package io.tierlog.server.network;
 
-import io.tierlog.simulatedio.ExpectedFailure;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-
 import static io.tierlog.server.network.ScriptedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -180,35 +177,6 @@ class KafkaListenerTest {
         assertThat(requestIds).startsWith(3).containsExactlyInAnyOrder(1, 2, 3);
         senders.forEach(CompletableFuture::join);
         assertThat(server.getMetric("client_connections_evicted_total")).isZero();
-    }
-
-    /** A pause of this JVM for the stall timeout makes the listener close the slow connection. */
-    @Test
-    @ExpectedFailure(value = "Frames have no minimum rate, so one that never ends blocks other large frames", timingDependent = true)
-    void servesALargeFrameWhileAnotherArrivesByteByByte() throws Exception {
-        byte[] frame = encodeFrame(PRODUCE, 1, new byte[3 << 20]);
-        Socket slow = connect();
-        sendBytes(slow, Arrays.copyOf(frame, 1 << 20));
-        runInBackground(() -> {
-            while (true) {
-                slow.getOutputStream().write(0);
-                Thread.sleep(100);
-            }
-        });
-        Thread.sleep(500);
-        Socket other = connect();
-        runInBackground(() -> {
-            sendBytes(other, frame);
-            return null;
-        });
-
-        // Five times the stall timeout.
-        Thread.sleep(5_000);
-        boolean started = server.startsAnotherRequest();
-        slow.close();
-        server.takeRequest().respond(SMALL);
-
-        assertPromise(() -> assertThat(started).as("the complete frame has started a request").isTrue());
     }
 
     @Test

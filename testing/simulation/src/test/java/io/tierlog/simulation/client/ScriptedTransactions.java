@@ -20,7 +20,8 @@ public final class ScriptedTransactions {
 
     /** Returns an initialized producer, which fences the earlier ones. */
     public TransactionalClient startProducer(boolean usesKip890, Duration timeout) {
-        TransactionalClient producer = new TransactionalClient(cluster, history, offsetsPartition, new TransactionalWrite("worker", usesKip890));
+        TransactionalClient producer = new TransactionalClient(
+                cluster, history, offsetsPartition, new TransactionalWrite("worker", usesKip890));
         cluster.getSimulation().await(producer.initProducer((int) timeout.toMillis()));
         return producer;
     }

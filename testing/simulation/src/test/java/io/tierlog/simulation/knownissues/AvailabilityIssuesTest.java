@@ -1,5 +1,8 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.common.PartitionId;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.StoreFault;
@@ -8,13 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Open bugs that stop writes although healthy nodes could serve them. */
 class AvailabilityIssuesTest extends KnownIssueFixture {
     @Test
-    @ExpectedFailure("An active controller that alone lacks the store stays active, so restarted brokers get no tail stream")
+    @ExpectedFailure(
+            "An active controller that alone lacks the store stays active, so restarted brokers get no tail stream")
     void acceptsWritesAfterARollingRestartWhileTheActiveControllerLacksTheStore() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         disconnectFromStore(cluster.getControllers().getQuorum().getLeader());
@@ -57,7 +59,8 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
 
         produceValue(orders, "third");
 
-        assertPromise(() -> assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5)));
+        assertPromise(() -> assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofSeconds(5)));
     }
 
     @Test

@@ -1,6 +1,6 @@
 package io.tierlog.simulation.knownissues;
 
-import io.tierlog.coordinator.state.CommitSender;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.LogService;
@@ -8,6 +8,7 @@ import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
@@ -17,6 +18,7 @@ import io.tierlog.simulatedio.SimulatedObjectStore;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
+import io.tierlog.simulation.cluster.ClientConnection;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -39,9 +41,6 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tierlog.simulation.cluster.ClientConnection;
 
 /**
  * Six simulated brokers without the invariant checker, whose exemptions and alarms would hide the assertion of a test.
@@ -88,16 +87,21 @@ abstract class KnownIssueFixture {
 
     /** Returns nothing if {@code call} fails, or does not complete within {@link #RETRY_TIMEOUT}. */
     <T> Optional<T> awaitResult(CompletableFuture<T> call) {
-        return simulation.tryRunUntil(call::isDone, RETRY_TIMEOUT) && !call.isCompletedExceptionally() ? Optional.of(call.join()) : Optional.empty();
+        return simulation.tryRunUntil(call::isDone, RETRY_TIMEOUT) && !call.isCompletedExceptionally()
+                ? Optional.of(call.join())
+                : Optional.empty();
     }
 
     <R> R sendToController(ControllerRequest<R> request) {
-        return retryCall(() -> cluster.sendToController(request)).orElseThrow(() -> new AssertionError("No attempt succeeded for request=" + request));
+        return retryCall(() -> cluster.sendToController(request))
+                .orElseThrow(() -> new AssertionError("No attempt succeeded for request=" + request));
     }
 
     /** Returns when a snapshot in the bucket has the topic, unless the store refuses it. */
     PartitionId createTopic(String name, List<Integer> replicas, Map<String, String> settings) {
-        UUID topicId = sendToController(new ControllerRequest.CreateTopic(name, -1, -1, List.of(replicas), new TreeMap<>(settings), false)).topicId();
+        UUID topicId = sendToController(new ControllerRequest.CreateTopic(
+                        name, -1, -1, List.of(replicas), new TreeMap<>(settings), false))
+                .topicId();
         runForSeconds(5);
         return new PartitionId(topicId, 0);
     }
@@ -108,9 +112,11 @@ abstract class KnownIssueFixture {
 
     /** Returns when the metadata log has the change, whose acknowledgement may wait for the store. */
     void changeSettings(PartitionId partitionId, Map<String, String> settings) {
-        cluster.sendToController(new ControllerRequest.AlterTopicSettings(partitionId.topicId(), new TreeMap<>(settings), List.of(), false, false));
+        cluster.sendToController(new ControllerRequest.AlterTopicSettings(
+                partitionId.topicId(), new TreeMap<>(settings), List.of(), false, false));
         runForSeconds(2);
-        assertThat(cluster.getImage().getTopic(partitionId.topicId()).config().explicitSettings()).containsAllEntriesOf(settings);
+        assertThat(cluster.getImage().getTopic(partitionId.topicId()).config().explicitSettings())
+                .containsAllEntriesOf(settings);
     }
 
     PartitionState getState(PartitionId partitionId) {
@@ -136,7 +142,8 @@ abstract class KnownIssueFixture {
 
     void startBrokers(List<Integer> brokerIds) {
         brokerIds.forEach(brokerId -> cluster.getBroker(brokerId).startBroker());
-        simulation.runUntil(() -> brokerIds.stream().allMatch(brokerId -> cluster.getBroker(brokerId).findReadyBroker() != null));
+        simulation.runUntil(() -> brokerIds.stream()
+                .allMatch(brokerId -> cluster.getBroker(brokerId).findReadyBroker() != null));
     }
 
     void refuseStoreCalls(Predicate<StoreCall> condition) {
@@ -181,15 +188,25 @@ abstract class KnownIssueFixture {
     }
 
     static MemoryRecords createBatch(long producerId, int sequence, String value) {
-        return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, sequence, new SimpleRecord(0, Utils.utf8(value)));
+        return MemoryRecords.withIdempotentRecords(
+                Compression.NONE, producerId, (short) 0, sequence, new SimpleRecord(0, Utils.utf8(value)));
     }
 
-    CompletableFuture<Long> sendBatch(ClientConnection connection, PartitionId partitionId, MemoryRecords batch, boolean waitsForIsr) {
-        return connection.callBroker(service -> {
-            CompletableFuture<Long> result = new CompletableFuture<>();
-            service.appendBatch(partitionId, -1, Unpooled.copiedBuffer(batch.buffer()), waitsForIsr, 2_000, AppendCallback.completeFuture(result));
-            return result;
-        }, CALL_TIMEOUT);
+    CompletableFuture<Long> sendBatch(
+            ClientConnection connection, PartitionId partitionId, MemoryRecords batch, boolean waitsForIsr) {
+        return connection.callBroker(
+                service -> {
+                    CompletableFuture<Long> result = new CompletableFuture<>();
+                    service.appendBatch(
+                            partitionId,
+                            -1,
+                            Unpooled.copiedBuffer(batch.buffer()),
+                            waitsForIsr,
+                            2_000,
+                            AppendCallback.completeFuture(result));
+                    return result;
+                },
+                CALL_TIMEOUT);
     }
 
     /** Writes with {@code acks=all} and retries, and returns the offset if the batch is acknowledged. */
@@ -207,7 +224,8 @@ abstract class KnownIssueFixture {
         int emptyFetchCount = 0;
         while (emptyFetchCount < 10) {
             long offset = values.isEmpty() ? 0 : values.lastKey() + 1;
-            Map<Long, String> fetched = cluster.awaitLeaderCall(partitionId, service -> fetchValues(service, partitionId, offset));
+            Map<Long, String> fetched =
+                    cluster.awaitLeaderCall(partitionId, service -> fetchValues(service, partitionId, offset));
             values.putAll(fetched);
             emptyFetchCount = fetched.isEmpty() ? emptyFetchCount + 1 : 0;
             simulation.runFor(Duration.ofMillis(100));
@@ -218,30 +236,57 @@ abstract class KnownIssueFixture {
     <T> Optional<T> callCoordinator(Function<GroupCoordinator, CompletableFuture<T>> request) {
         return retryCall(() -> {
             ClientConnection connection = cluster.connectToLeader(getOffsetsPartition());
-            return connection.callBroker(_ -> request.apply(cluster.getBroker(connection.getBrokerId()).getCoordinator()), CALL_TIMEOUT);
+            return connection.callBroker(
+                    _ -> request.apply(
+                            cluster.getBroker(connection.getBrokerId()).getCoordinator()),
+                    CALL_TIMEOUT);
         });
     }
 
     /** Commits an offset of the topic {@code orders}, and returns whether the commit is acknowledged. */
     boolean commitOffset(String groupId, long offset) {
-        OffsetCommitRequestData request = new OffsetCommitRequestData().setGroupId(groupId).setGenerationIdOrMemberEpoch(-1)
-                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic().setName("orders")
-                        .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset)))));
-        return callCoordinator(coordinator -> coordinator.commitOffsets(request, new CommitSender("consumer", null, getNode(getState(getOffsetsPartition()).leaderId()).getEnvironment().clock().getMonotonicNanos())).thenApply(response -> {
-            Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode()).maybeThrow();
-            return response;
-        })).isPresent();
+        OffsetCommitRequestData request = new OffsetCommitRequestData()
+                .setGroupId(groupId)
+                .setGenerationIdOrMemberEpoch(-1)
+                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                        .setName("orders")
+                        .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                                .setCommittedOffset(offset)))));
+        return callCoordinator(coordinator -> coordinator
+                        .commitOffsets(
+                                request,
+                                new CommitSender(
+                                        "consumer",
+                                        null,
+                                        getNode(getState(getOffsetsPartition()).leaderId())
+                                                .getEnvironment()
+                                                .clock()
+                                                .getMonotonicNanos()))
+                        .thenApply(response -> {
+                            Errors.forCode(response.topics()
+                                            .getFirst()
+                                            .partitions()
+                                            .getFirst()
+                                            .errorCode())
+                                    .maybeThrow();
+                            return response;
+                        }))
+                .isPresent();
     }
 
     long fetchCommittedOffset(String groupId) {
-        var request = new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(groupId)
-                .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopics().setName("orders").setPartitionIndexes(List.of(0))));
+        var request = new OffsetFetchRequestData.OffsetFetchRequestGroup()
+                .setGroupId(groupId)
+                .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopics()
+                        .setName("orders")
+                        .setPartitionIndexes(List.of(0))));
         return callCoordinator(coordinator -> coordinator.fetchOffsets(request).thenApply(response -> {
-            Errors.forCode(response.errorCode()).maybeThrow();
-            var partition = response.topics().getFirst().partitions().getFirst();
-            Errors.forCode(partition.errorCode()).maybeThrow();
-            return partition.committedOffset();
-        })).orElseThrow();
+                    Errors.forCode(response.errorCode()).maybeThrow();
+                    var partition = response.topics().getFirst().partitions().getFirst();
+                    Errors.forCode(partition.errorCode()).maybeThrow();
+                    return partition.committedOffset();
+                }))
+                .orElseThrow();
     }
 
     /** Commits offsets of an unrelated group, which causes checkpoints, until {@code condition} holds. */
@@ -254,17 +299,21 @@ abstract class KnownIssueFixture {
     }
 
     private PartitionId getOffsetsPartition() {
-        return new PartitionId(cluster.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0);
+        return new PartitionId(
+                cluster.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0);
     }
 
-    private static CompletableFuture<Map<Long, String>> fetchValues(LogService service, PartitionId partitionId, long offset) {
+    private static CompletableFuture<Map<Long, String>> fetchValues(
+            LogService service, PartitionId partitionId, long offset) {
         CompletableFuture<Map<Long, String>> result = new CompletableFuture<>();
         ReadSession session = service.openReadSession("consumer");
         session.updatePartition(partitionId, offset, -1, -1, 1 << 20);
         session.fetchRecords(new ReadSession.FetchOptions(1, 1 << 20, 2_000, false, ""), reads -> {
             Map<Long, String> values = new TreeMap<>();
             for (ReadSession.PartitionRead read : reads) {
-                for (RecordBatch batch : MemoryRecords.readableRecords(read.records().nioBuffer()).batches()) {
+                for (RecordBatch batch : MemoryRecords.readableRecords(
+                                read.records().nioBuffer())
+                        .batches()) {
                     if (!batch.isControlBatch()) {
                         batch.forEach(logRecord -> values.put(logRecord.offset(), Utils.utf8(logRecord.value())));
                     }

@@ -1,5 +1,8 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -15,8 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Open bugs that lose acknowledged writes when several disks are lost, old or damaged. */
 class LostTailIssuesTest extends KnownIssueFixture {
@@ -55,7 +56,8 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("During a store outage, old disks are elected although they lack what was committed without a quorum")
+    @ExpectedFailure(
+            "During a store outage, old disks are elected although they lack what was committed without a quorum")
     void reusesNoOffsetAfterEveryDiskIsRolledBack() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         rollBackDisksAfter(orders, () -> produceValue(orders, VALUE));
@@ -78,7 +80,8 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("With remote.ack.enable, old disks reuse the offset of a record that was read but not acknowledged")
+    @ExpectedFailure(
+            "With remote.ack.enable, old disks reuse the offset of a record that was read but not acknowledged")
     void reusesNoOffsetThatAConsumerHasRead() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         Map<Long, String> observed = new TreeMap<>();
@@ -141,7 +144,9 @@ class LostTailIssuesTest extends KnownIssueFixture {
         }
 
         Map<Long, String> values = consumeValues(orders);
-        assertPromise(() -> assertThat(values).as("records, with gaps=%s", getRemoteLog(orders).gaps()).containsValue(VALUE));
+        assertPromise(() -> assertThat(values)
+                .as("records, with gaps=%s", getRemoteLog(orders).gaps())
+                .containsValue(VALUE));
     }
 
     @Test
@@ -157,22 +162,31 @@ class LostTailIssuesTest extends KnownIssueFixture {
         isolatedIds.forEach(brokerId -> simulation.getNetwork().partition(getNode(brokerId), getNode(3)));
         startBrokers(List.of(3));
         runForSeconds(20);
-        simulation.await(cluster.connectToBroker(3).callBroker(_ -> cluster.getBroker(3).findReadyBroker().getControllerClient()
-                .sendRequest(new ControllerRequest.RecoverPartition(orders, isolatedIds, false)), Duration.ofSeconds(20)));
+        simulation.await(cluster.connectToBroker(3)
+                .callBroker(
+                        _ -> cluster.getBroker(3)
+                                .findReadyBroker()
+                                .getControllerClient()
+                                .sendRequest(new ControllerRequest.RecoverPartition(orders, isolatedIds, false)),
+                        Duration.ofSeconds(20)));
         simulation.runUntil(() -> !getRemoteLog(orders).gaps().isEmpty());
         runForSeconds(5);
         OffsetRange gap = getRemoteLog(orders).gaps().getLast();
 
         Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch(VALUE), true));
 
-        assertPromise(() -> assertThat(offset.filter(gap::containsOffset)).as("acknowledged offset in gap=%s", gap).isEmpty());
+        assertPromise(() -> assertThat(offset.filter(gap::containsOffset))
+                .as("acknowledged offset in gap=%s", gap)
+                .isEmpty());
     }
 
     /** Runs {@code writes} without a quorum, and starts the replicas with their earlier disks during a store outage. */
     private void rollBackDisksAfter(PartitionId partitionId, Runnable writes) {
         produceValue(partitionId, "first");
         runForSeconds(5);
-        List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream().map(brokerId -> getNode(brokerId).getDisk().takeSnapshot()).toList();
+        List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream()
+                .map(brokerId -> getNode(brokerId).getDisk().takeSnapshot())
+                .toList();
         cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
         writes.run();
         runForSeconds(3);

@@ -1,5 +1,8 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
@@ -9,8 +12,6 @@ import java.util.Optional;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Open bugs of idempotent producers whose state a partition lacks. */
 class ProducerStateIssuesTest extends KnownIssueFixture {
@@ -20,7 +21,8 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
     @BeforeEach
     void createProducer() {
         orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
-        producerId = sendToController(new ControllerRequest.AllocateProducerIds()).firstId();
+        producerId =
+                sendToController(new ControllerRequest.AllocateProducerIds()).firstId();
     }
 
     @Test
@@ -29,7 +31,8 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
         MemoryRecords batch = createBatch(producerId, 0, "retried");
         assertThat(tryProduceBatch(orders, batch)).isPresent();
         for (int index = 1; index <= 400; index++) {
-            assertThat(tryProduceBatch(orders, createBatch(producerId + index, 0, "other"))).isPresent();
+            assertThat(tryProduceBatch(orders, createBatch(producerId + index, 0, "other")))
+                    .isPresent();
         }
         cluster.flushPartition(orders, false);
         eraseBrokers(FIRST_BROKERS);
@@ -37,7 +40,8 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
 
         Optional<Long> offset = tryProduceBatch(orders, batch);
 
-        assertPromise(() -> assertThat(offset.orElse(0L)).as("offset of the retry").isZero());
+        assertPromise(
+                () -> assertThat(offset.orElse(0L)).as("offset of the retry").isZero());
     }
 
     @Test
@@ -51,18 +55,21 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
 
         Optional<Long> offset = tryProduceBatch(orders, batch);
 
-        assertPromise(() -> assertThat(offset.orElse(0L)).as("offset of the retry").isZero());
+        assertPromise(
+                () -> assertThat(offset.orElse(0L)).as("offset of the retry").isZero());
     }
 
     @Test
-    @ExpectedFailure("The second attempt of a later batch is accepted while the first batch has not reached the sequence check")
+    @ExpectedFailure(
+            "The second attempt of a later batch is accepted while the first batch has not reached the sequence check")
     void acceptsNoBatchBeforeAFirstOneThatWasRefusedTwice() {
         sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
         orders = createTopic("orders", FIRST_BROKERS, Map.of());
         MemoryRecords first = createBatch(producerId, 10, "first");
         MemoryRecords second = createBatch(producerId, 11, "second");
         for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(awaitResult(sendBatch(cluster.connectToBroker(2), orders, first, true))).isEmpty();
+            assertThat(awaitResult(sendBatch(cluster.connectToBroker(2), orders, first, true)))
+                    .isEmpty();
             var _ = awaitResult(sendBatch(cluster.connectToBroker(1), orders, second, true));
         }
         var _ = tryProduceBatch(orders, first);
@@ -73,7 +80,8 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A broker without metadata stamps producer state with its last cluster time, so the state expires early")
+    @ExpectedFailure(
+            "A broker without metadata stamps producer state with its last cluster time, so the state expires early")
     void keepsProducerStateThatWasWrittenAfterALongTimeWithoutMetadata() {
         Duration expiration = Duration.ofMinutes(3);
         changeSettings(orders, LOCAL_ACK);
@@ -96,7 +104,8 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("Other records with a reused sequence and the same timestamp count as a duplicate of a deleted batch")
+    @ExpectedFailure(
+            "Other records with a reused sequence and the same timestamp count as a duplicate of a deleted batch")
     void acknowledgesNoOtherRecordAsADuplicateOfADeletedBatch() {
         assertThat(tryProduceBatch(orders, createBatch(producerId, 0, "first"))).contains(0L);
         purgeFirstRecord();

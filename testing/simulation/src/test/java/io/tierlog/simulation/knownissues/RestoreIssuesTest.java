@@ -1,13 +1,11 @@
 package io.tierlog.simulation.knownissues;
 
-import io.tierlog.objectformat.ObjectKeys;
-
-import io.tierlog.metadata.RemoteSegment;
-
-import java.util.function.Predicate;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulatedio.SimulatedNode;
@@ -15,9 +13,8 @@ import io.tierlog.simulatedio.StoreCall;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Open bugs of {@code restore}. */
 class RestoreIssuesTest extends KnownIssueFixture {
@@ -35,7 +32,7 @@ class RestoreIssuesTest extends KnownIssueFixture {
         PartitionId offsetsPartition = restoreAfterSkippedUploads(_ -> true);
 
         assertThat(getRemoteLog(offsetsPartition).gaps()).isNotEmpty();
-assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
+        assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
     }
 
     @Test
@@ -55,7 +52,8 @@ assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
         startBrokers(LAST_BROKERS);
         runForSeconds(15);
 
-        Map<Long, String> values = consumeValues(new PartitionId(cluster.getImage().getTopic("orders").topicId(), 0));
+        Map<Long, String> values = consumeValues(
+                new PartitionId(cluster.getImage().getTopic("orders").topicId(), 0));
         assertPromise(() -> assertThat(values.values()).containsExactly("current"));
     }
 
@@ -70,7 +68,9 @@ assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
         restoreControllers();
         recoverPartitions();
 
-        assertPromise(() -> offset.ifPresent(_ -> assertThat(cluster.getImage().getPartition(orders)).as("the partition").isNotNull()));
+        assertPromise(() -> offset.ifPresent(_ -> assertThat(cluster.getImage().getPartition(orders))
+                .as("the partition")
+                .isNotNull()));
     }
 
     @Test
@@ -103,16 +103,24 @@ assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
     @Test
     @ExpectedFailure("The placeholder of an object that was missing during a restore ignores the object's return")
     void servesAnObjectThatIsPutBackAfterARestore() {
-        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of("segment.ms", "1000", "local.retention.ms", "1"));
-        refuseStoreCalls(call -> call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
+        PartitionId orders =
+                createTopic("orders", FIRST_BROKERS, Map.of("segment.ms", "1000", "local.retention.ms", "1"));
+        refuseStoreCalls(call ->
+                call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
         List<String> expectedValues = List.of("first", "second", "third");
         for (String value : expectedValues) {
             long offset = produceValue(orders, value);
-            simulation.runUntil(() -> FIRST_BROKERS.stream().allMatch(brokerId -> cluster.getBroker(brokerId).findLog(orders).getStartOffset() > offset));
+            simulation.runUntil(() -> FIRST_BROKERS.stream()
+                    .allMatch(brokerId ->
+                            cluster.getBroker(brokerId).findLog(orders).getStartOffset() > offset));
         }
         runForSeconds(15);
         SimulatedBucket bucket = store.getBucket();
-        String key = bucket.getKeys().stream().filter(name -> name.endsWith(".segment") && ObjectKeys.parseKey(name).upload().startOffset() == 1).findFirst().orElseThrow();
+        String key = bucket.getKeys().stream()
+                .filter(name -> name.endsWith(".segment")
+                        && ObjectKeys.parseKey(name).upload().startOffset() == 1)
+                .findFirst()
+                .orElseThrow();
         byte[] content = bucket.findObject(key);
         bucket.removeObject(key);
         restoreControllers();
@@ -144,7 +152,8 @@ assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
     void reusesNoOffsetOfAPartitionOnBrokersThatTheSnapshotLacks() {
         killBrokers(LAST_BROKERS);
         LAST_BROKERS.forEach(brokerId -> sendToController(new ControllerRequest.UnregisterBroker(brokerId)));
-        PartitionId added = new PartitionId(createTopic("orders", FIRST_BROKERS, LOCAL_ACK).topicId(), 1);
+        PartitionId added =
+                new PartitionId(createTopic("orders", FIRST_BROKERS, LOCAL_ACK).topicId(), 1);
         store.setOutage(true);
         killBrokers(FIRST_BROKERS);
         startBrokers(LAST_BROKERS);
@@ -166,7 +175,8 @@ assertThat(getRemoteLog(offsetsPartition).listLostRanges()).isEmpty();
         assertThat(commitOffset("deleted", 100)).isTrue();
         cluster.flushPartition(offsetsPartition, false);
         refuseStoreCalls(isRefused);
-        assertThat(callCoordinator(coordinator -> coordinator.deleteGroup("deleted"))).isPresent();
+        assertThat(callCoordinator(coordinator -> coordinator.deleteGroup("deleted")))
+                .isPresent();
         commitOffsetsUntil(() -> !getRemoteLog(offsetsPartition).gaps().isEmpty());
         runForSeconds(120);
         assertThat(fetchCommittedOffset("deleted")).isEqualTo(-1);

@@ -1,5 +1,8 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -15,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Open bugs with missing files and objects, and with state that grows. */
 class StorageIssuesTest extends KnownIssueFixture {
@@ -29,7 +30,9 @@ class StorageIssuesTest extends KnownIssueFixture {
         runForSeconds(60);
         killBrokers(List.of(3));
         SimulatedDisk disk = getNode(3).getDisk();
-        List<Path> paths = disk.listFiles().stream().filter(path -> path.toString().contains("/logs/" + orders)).toList();
+        List<Path> paths = disk.listFiles().stream()
+                .filter(path -> path.toString().contains("/logs/" + orders))
+                .toList();
         assertThat(paths).isNotEmpty();
         for (Path path : paths) {
             disk.getFileAccess().delete(path);
@@ -45,7 +48,6 @@ class StorageIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A purge takes a missing manifest page for an empty one, and leaves its segments")
     void purgesTheSegmentsOfAPageThatIsMissingForAWhile() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
         for (int index = 0; index < 20; index++) {
@@ -55,7 +57,8 @@ class StorageIssuesTest extends KnownIssueFixture {
         runForSeconds(60);
         SimulatedBucket bucket = store.getBucket();
         RemoteLog remoteLog = getRemoteLog(orders);
-        String pageKey = new RemoteChain(cluster.getImage().clusterId(), orders, remoteLog).formatPageKey(remoteLog.pages().getFirst());
+        String pageKey = new RemoteChain(cluster.getImage().clusterId(), orders, remoteLog)
+                .formatPageKey(remoteLog.pages().getFirst());
         byte[] content = bucket.findObject(pageKey);
         bucket.removeObject(pageKey);
         sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
@@ -64,7 +67,11 @@ class StorageIssuesTest extends KnownIssueFixture {
         bucket.putObject(pageKey, content);
         simulation.runUntil(() -> cluster.getImage().deletionQueue().deletions().isEmpty());
 
-        assertPromise(() -> assertThat(bucket.getKeys().stream().filter(key -> key.endsWith(".segment")).count()).as("segment objects").isZero());
+        assertThat(bucket.getKeys().stream()
+                        .filter(key -> key.endsWith(".segment"))
+                        .count())
+                .as("segment objects")
+                .isZero();
     }
 
     @Test
@@ -74,7 +81,10 @@ class StorageIssuesTest extends KnownIssueFixture {
         runForSeconds(20);
         List<String> heldKeys = new ArrayList<>();
         Set<String> existingKeys = Set.copyOf(store.getBucket().getKeys());
-        store.holdCalls(call -> call.operation() == StoreCall.Operation.GET && call.key().contains("/snapshot_") && existingKeys.contains(call.key()) && heldKeys.add(call.key()));
+        store.holdCalls(call -> call.operation() == StoreCall.Operation.GET
+                && call.key().contains("/snapshot_")
+                && existingKeys.contains(call.key())
+                && heldKeys.add(call.key()));
         simulation.runUntil(() -> !heldKeys.isEmpty());
         for (int index = 0; store.getBucket().getKeys().containsAll(heldKeys); index++) {
             assertThat(index).isLessThan(100);
@@ -83,7 +93,12 @@ class StorageIssuesTest extends KnownIssueFixture {
         store.releaseCalls();
         runForSeconds(10);
 
-        double failureCount = cluster.getControllers().getQuorum().getLeader().getEnvironment().metrics().getValue("controller_bucket_failures_total");
+        double failureCount = cluster.getControllers()
+                .getQuorum()
+                .getLeader()
+                .getEnvironment()
+                .metrics()
+                .getValue("controller_bucket_failures_total");
         assertPromise(() -> assertThat(failureCount).isZero());
     }
 
@@ -94,11 +109,15 @@ class StorageIssuesTest extends KnownIssueFixture {
         produceValue(orders, "first");
         int changeCount = 200;
         while (getState(orders).leaderEpoch() < changeCount) {
-            assertThat(retryCall(() -> cluster.sendToController(new ControllerRequest.ResignLeadership(orders, getState(orders).leaderEpoch())))).isPresent();
+            assertThat(retryCall(() -> cluster.sendToController(new ControllerRequest.ResignLeadership(
+                            orders, getState(orders).leaderEpoch()))))
+                    .isPresent();
             runForSeconds(1);
         }
         runForSeconds(60);
 
-        assertPromise(() -> assertThat(cluster.getBroker(1).findLog(orders).getEpochs().size()).isLessThan(changeCount));
+        assertPromise(() -> assertThat(
+                        cluster.getBroker(1).findLog(orders).getEpochs().size())
+                .isLessThan(changeCount));
     }
 }

@@ -1,23 +1,19 @@
 package io.tierlog.simulation.knownissues;
 
-import io.tierlog.metadata.rpc.ControllerRequest;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
-import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulation.client.ScriptedTransactions;
+import io.tierlog.simulation.client.TransactionHistory.Transaction;
 import io.tierlog.simulation.client.TransactionalClient;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tierlog.simulation.client.TransactionHistory.Transaction;
 
 /** Open bugs of transactions. Broker 1 is the coordinator. */
 class TransactionIssuesTest extends KnownIssueFixture {
@@ -50,7 +46,9 @@ class TransactionIssuesTest extends KnownIssueFixture {
         boolean acknowledged = commitTransaction(second);
         boolean visible = transactions.isVisible(second, orders);
 
-        assertPromise(() -> assertThat(visible).as("visible, with acknowledged=%s", acknowledged).isEqualTo(acknowledged));
+        assertPromise(() -> assertThat(visible)
+                .as("visible, with acknowledged=%s", acknowledged)
+                .isEqualTo(acknowledged));
     }
 
     @Test
@@ -67,7 +65,9 @@ class TransactionIssuesTest extends KnownIssueFixture {
         recoverPartitions();
         producer = transactions.startProducer(false, LONG_TIMEOUT);
 
-        assertPromise(ISOLATION_FAILURE, () -> assertThat(transactions.isVisible(open, orders)).isFalse());
+        assertPromise(
+                ISOLATION_FAILURE,
+                () -> assertThat(transactions.isVisible(open, orders)).isFalse());
     }
 
     @Test
@@ -86,7 +86,8 @@ class TransactionIssuesTest extends KnownIssueFixture {
 
         assertThat(transactions.isVisible(first, debit)).isTrue();
         boolean visible = transactions.isVisible(first, credit);
-        assertPromise(() -> assertThat(visible).as("visible in the second topic").isTrue());
+        assertPromise(
+                () -> assertThat(visible).as("visible in the second topic").isTrue());
     }
 
     @Test
@@ -109,7 +110,9 @@ class TransactionIssuesTest extends KnownIssueFixture {
         boolean visible = transactions.isVisible(transaction, orders);
         boolean hasOffset = transactions.hasCommittedOffset(producer, transaction);
 
-        assertPromise(() -> assertThat(hasOffset).as("offset committed, with visible=%s", visible).isEqualTo(visible));
+        assertPromise(() -> assertThat(hasOffset)
+                .as("offset committed, with visible=%s", visible)
+                .isEqualTo(visible));
     }
 
     @Test
@@ -131,11 +134,14 @@ class TransactionIssuesTest extends KnownIssueFixture {
         simulation.runUntil(write::isDone);
         commitTransaction(next);
 
-        assertPromise(ISOLATION_FAILURE, () -> assertThat(transactions.isVisible(aborted, orders)).isFalse());
+        assertPromise(
+                ISOLATION_FAILURE,
+                () -> assertThat(transactions.isVisible(aborted, orders)).isFalse());
     }
 
     @Test
-    @ExpectedFailure("The commit of a transaction that was open when remote.ack.enable was set does not wait for the bucket")
+    @ExpectedFailure(
+            "The commit of a transaction that was open when remote.ack.enable was set does not wait for the bucket")
     void protectsATransactionThatSpansTheChangeOfTheSetting() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
@@ -148,11 +154,14 @@ class TransactionIssuesTest extends KnownIssueFixture {
         recoverPartitions();
 
         boolean visible = transactions.isVisible(transaction, orders);
-        assertPromise(() -> assertThat(acknowledged && !visible).as("an acknowledged commit is lost").isFalse());
+        assertPromise(() -> assertThat(acknowledged && !visible)
+                .as("an acknowledged commit is lost")
+                .isFalse());
     }
 
     @Test
-    @ExpectedFailure("With the default settings, a lost tail removes a committed transaction from only some of its partitions")
+    @ExpectedFailure(
+            "With the default settings, a lost tail removes a committed transaction from only some of its partitions")
     void keepsATransactionAtomicAcrossALostTail() {
         PartitionId debit = createTopic("debit", FIRST_BROKERS, Map.of());
         PartitionId credit = createTopic("credit", LAST_BROKERS, Map.of());
@@ -166,11 +175,13 @@ class TransactionIssuesTest extends KnownIssueFixture {
 
         assertThat(transactions.isVisible(transaction, debit)).isTrue();
         boolean visible = transactions.isVisible(transaction, credit);
-        assertPromise(() -> assertThat(visible).as("visible in the second topic").isTrue());
+        assertPromise(
+                () -> assertThat(visible).as("visible in the second topic").isTrue());
     }
 
     @Test
-    @ExpectedFailure("The abort of a transaction with remote.ack.enable waits for a store that only its coordinator lacks")
+    @ExpectedFailure(
+            "The abort of a transaction with remote.ack.enable waits for a store that only its coordinator lacks")
     void abortsAtTheTimeoutWhileTheCoordinatorLacksTheStore() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
         producer = transactions.startProducer(true, SHORT_TIMEOUT);
@@ -179,8 +190,8 @@ class TransactionIssuesTest extends KnownIssueFixture {
         runForSeconds(60);
         produceValue(orders, "later");
 
-        List<OpenTransaction> open = cluster.awaitLeaderCall(orders, service -> service.listOpenTransactions(orders));
-        assertPromise(() -> assertThat(open).isEmpty());
+        Map<?, Long> firstOpenOffsets = cluster.awaitLeaderCall(orders, service -> service.listProducers(orders, 10));
+        assertPromise(() -> assertThat(firstOpenOffsets).doesNotContainValue(0L));
     }
 
     @Test
@@ -192,12 +203,13 @@ class TransactionIssuesTest extends KnownIssueFixture {
         cluster.flushPartition(orders, true);
         runForSeconds(45);
 
-        List<OpenTransaction> open = cluster.awaitLeaderCall(orders, service -> service.listOpenTransactions(orders));
-        assertPromise(() -> assertThat(open).isEmpty());
+        Map<?, Long> firstOpenOffsets = cluster.awaitLeaderCall(orders, service -> service.listProducers(orders, 10));
+        assertPromise(() -> assertThat(firstOpenOffsets).doesNotContainValue(0L));
     }
 
     @Test
-    @ExpectedFailure("After a recovery, every write of a KIP-890 producer fails, but its aborts succeed instead of fencing it")
+    @ExpectedFailure(
+            "After a recovery, every write of a KIP-890 producer fails, but its aborts succeed instead of fencing it")
     void fencesOrServesAProducerAfterARecovery() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
@@ -206,12 +218,19 @@ class TransactionIssuesTest extends KnownIssueFixture {
         eraseBrokers(ALL_BROKERS);
         recoverPartitions();
 
-        long failedCount = Stream.generate(producer::beginTransaction).limit(20)
-                .takeWhile(transaction -> awaitResult(producer.writeRecord(transaction, orders).thenApply(_ -> true)).isEmpty()
-                        && awaitResult(producer.endTransaction(transaction, false).thenApply(_ -> true)).isPresent())
+        long failedCount = Stream.generate(producer::beginTransaction)
+                .limit(20)
+                .takeWhile(transaction ->
+                        awaitResult(producer.writeRecord(transaction, orders).thenApply(_ -> true))
+                                        .isEmpty()
+                                && awaitResult(producer.endTransaction(transaction, false)
+                                                .thenApply(_ -> true))
+                                        .isPresent())
                 .count();
 
-        assertPromise(() -> assertThat(failedCount).as("failed transactions without a fatal error").isLessThan(20));
+        assertPromise(() -> assertThat(failedCount)
+                .as("failed transactions without a fatal error")
+                .isLessThan(20));
     }
 
     private Transaction writeTransaction(PartitionId... partitionIds) {
@@ -224,6 +243,7 @@ class TransactionIssuesTest extends KnownIssueFixture {
 
     /** Returns whether the commit is acknowledged. */
     private boolean commitTransaction(Transaction transaction) {
-        return awaitResult(producer.endTransaction(transaction, true).thenApply(_ -> true)).isPresent();
+        return awaitResult(producer.endTransaction(transaction, true).thenApply(_ -> true))
+                .isPresent();
     }
 }

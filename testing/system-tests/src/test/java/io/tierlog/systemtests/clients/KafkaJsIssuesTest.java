@@ -1,5 +1,8 @@
 package io.tierlog.systemtests.clients;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
@@ -12,8 +15,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** An open bug of KafkaJS with {@code read_committed}, its default. */
 @Tag("external")
@@ -32,13 +33,24 @@ class KafkaJsIssuesTest {
             producer.initTransactions();
             producer.beginTransaction();
             producer.send(new ProducerRecord<>(PARTITION.topic(), "\0".repeat(4), "aborted"));
-            producer.send(new ProducerRecord<>(PARTITION.topic(), "key", "aborted")).get();
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "key", "aborted"))
+                    .get();
             producer.abortTransaction();
         }
         clients.produceValues(PARTITION, List.of("committed"));
 
-        String output = Programs.runProgram(ClientProgram.KAFKAJS.createProcess("consume", Map.of("bootstrap.servers", cluster.getBootstrapServers()), Map.of("topic", PARTITION.topic(), "count", 1)), "").requireSuccess().stdout();
+        String output = Programs.runProgram(
+                        ClientProgram.KAFKAJS.createProcess(
+                                "consume",
+                                Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+                                Map.of("topic", PARTITION.topic(), "count", 1)),
+                        "")
+                .requireSuccess()
+                .stdout();
 
-        assertPromise("aborted", () -> assertThat(PrintedRecord.parseRecords(output).stream().map(PrintedRecord::value)).containsExactly("committed"));
+        assertPromise(
+                "aborted",
+                () -> assertThat(PrintedRecord.parseRecords(output).stream().map(PrintedRecord::value))
+                        .containsExactly("committed"));
     }
 }

@@ -1,5 +1,8 @@
 package io.tierlog.systemtests.clients;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommittedReader;
@@ -13,8 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** An open bug that librdkafka has with brokers that leave the metadata. */
 @Tag("external")
@@ -25,13 +26,20 @@ class LibrdkafkaIssuesTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
-    @ExpectedFailure(value = "send_offsets_to_transaction waits without limit for a killed group coordinator", timingDependent = true)
+    @ExpectedFailure(
+            value = "send_offsets_to_transaction waits without limit for a killed group coordinator",
+            timingDependent = true)
     void continuesTransactionsAfterTheGroupCoordinatorIsKilled(@TempDir Path directory) throws Exception {
         TestClients clients = cluster.start();
         clients.createTieredTopic(NAME, 3);
         Path errorLog = directory.resolve("producer.log");
-        Process producer = new ProcessBuilder(Programs.findProgram("python"), "src/test/resources/clients/confluent_transactions.py", cluster.getBootstrapServers(), NAME)
-                .redirectError(errorLog.toFile()).start();
+        Process producer = new ProcessBuilder(
+                        Programs.findProgram("python"),
+                        "src/test/resources/clients/confluent_transactions.py",
+                        cluster.getBootstrapServers(),
+                        NAME)
+                .redirectError(errorLog.toFile())
+                .start();
         cluster.<AutoCloseable>addResource(() -> producer.destroyForcibly().waitFor());
         CommittedReader reader = cluster.addResource(new CommittedReader(clients, NAME));
         waitForCommits(reader);
@@ -41,7 +49,10 @@ class LibrdkafkaIssuesTest {
             waitForCommits(reader);
 
             // The program replaces a producer whose call has not returned for 20 s.
-            assertPromise(() -> assertThat(Files.readString(errorLog).lines().filter(line -> line.startsWith("Replacing the producer"))).isEmpty());
+            assertPromise(() -> assertThat(Files.readString(errorLog)
+                            .lines()
+                            .filter(line -> line.startsWith("Replacing the producer")))
+                    .isEmpty());
             cluster.startNodes(broker);
             clients.waitForFullIsr("__consumer_offsets");
             clients.waitForFullIsr(NAME);
@@ -50,6 +61,7 @@ class LibrdkafkaIssuesTest {
 
     private static void waitForCommits(CommittedReader reader) throws Exception {
         int previousCount = reader.readToEnd().size();
-        Conditions.waitUntil("more records are committed", () -> reader.readToEnd().size() > previousCount + 30);
+        Conditions.waitUntil(
+                "more records are committed", () -> reader.readToEnd().size() > previousCount + 30);
     }
 }

@@ -1,5 +1,8 @@
 package io.tierlog.systemtests.recovery;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.simulatedio.ExpectedFailure;
@@ -16,8 +19,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Open bugs of {@code verify}, {@code partition export} and {@code restore}. */
 class RecoveryCommandIssuesTest extends DiskSwapFixture {
@@ -53,7 +54,8 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
             producer.send(new ProducerRecord<>(PARTITION.topic(), "committed")).get();
             producer.commitTransaction();
         }
-        Conditions.waitUntil("both markers are committed", () -> clients.getOffset(PARTITION, OffsetSpec.latest()) >= 4);
+        Conditions.waitUntil(
+                "both markers are committed", () -> clients.getOffset(PARTITION, OffsetSpec.latest()) >= 4);
         killBrokers(1, 2, 3);
         detachDisk(1, "volume");
         eraseBrokers(2, 3);
@@ -66,7 +68,11 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
         cluster.startNodes();
         clients.waitForFullIsr(PARTITION.topic());
 
-        List<String> lines = cluster.runCommand("partition", "export", "--topic", PARTITION.topic(), "--partition", "0").requireSuccess().stdout().lines().toList();
+        List<String> lines = cluster.runCommand("partition", "export", "--topic", PARTITION.topic(), "--partition", "0")
+                .requireSuccess()
+                .stdout()
+                .lines()
+                .toList();
 
         assertThat(lines).contains("committed");
         assertPromise(() -> assertThat(lines).containsExactly("committed"));
@@ -78,14 +84,21 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
         startCluster(3);
         produceValues(1);
         NodeName controller = NodeName.nameController(1);
-        Path configFile = Files.write(directory.resolve("controller.properties"), List.of(
-                "role=controller", "node.id=1", "data.directory=" + directory.resolve("data"),
-                "controllers=1@" + cluster.getLayout().getAddress(controller),
-                "store.bucket=" + TestCluster.BUCKET, "store.endpoint=" + cluster.getDirectStoreEndpoint()));
+        Path configFile = Files.write(
+                directory.resolve("controller.properties"),
+                List.of(
+                        "role=controller",
+                        "node.id=1",
+                        "data.directory=" + directory.resolve("data"),
+                        "controllers=1@" + cluster.getLayout().getAddress(controller),
+                        "store.bucket=" + TestCluster.BUCKET,
+                        "store.endpoint=" + cluster.getDirectStoreEndpoint()));
         try (var producer = clients.createProducer(Map.of())) {
-            producer.send(new ProducerRecord<>(PARTITION.topic(), "before the pause")).get();
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "before the pause"))
+                    .get();
             cluster.pauseNodes(controller);
-            producer.send(new ProducerRecord<>(PARTITION.topic(), "during the pause")).get();
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "during the pause"))
+                    .get();
         }
 
         CommandResult result = Programs.runTierlog("restore", "--config", configFile.toString());

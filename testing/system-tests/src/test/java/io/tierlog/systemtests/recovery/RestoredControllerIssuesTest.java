@@ -1,5 +1,8 @@
 package io.tierlog.systemtests.recovery;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.cli.support.Polling;
 import io.tierlog.simulatedio.ExpectedFailure;
@@ -12,8 +15,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** An open bug of the controller on which {@code restore} has run. */
 class RestoredControllerIssuesTest {
@@ -24,7 +25,9 @@ class RestoredControllerIssuesTest {
 
     /** The old copy must elect itself in a term above that of the others, which an extra election among them prevents. */
     @Test
-    @ExpectedFailure(value = "A disk from when the restored controller ran alone makes the other two discard their logs", timingDependent = true)
+    @ExpectedFailure(
+            value = "A disk from when the restored controller ran alone makes the other two discard their logs",
+            timingDependent = true)
     void keepsTheLogsOfIntactControllersWhenOneDiskIsOld() throws Exception {
         cluster.start().createTopic(new NewTopic("events", 1, (short) 1));
         cluster.flushAndStop();
@@ -34,7 +37,8 @@ class RestoredControllerIssuesTest {
         cluster.startNodes(NodeName.STORE, RESTORED);
         Path oldDisk = getDataDirectory(RESTORED).resolveSibling("backup");
         cluster.pauseNodes(RESTORED);
-        Programs.runProgram("", "cp", "-a", getDataDirectory(RESTORED).toString(), oldDisk.toString()).requireSuccess();
+        Programs.runProgram("", "cp", "-a", getDataDirectory(RESTORED).toString(), oldDisk.toString())
+                .requireSuccess();
         cluster.resumeNodes(RESTORED);
         cluster.startNodes();
         cluster.getClients().createTopic(new NewTopic("later", 1, (short) 1));
@@ -46,10 +50,15 @@ class RestoredControllerIssuesTest {
         // A correct controller shows no change while it waits for the others.
         Thread.sleep(Duration.ofSeconds(8));
         cluster.launchNodes(controllers);
-        boolean discarded = Polling.waitUntil(Duration.ofSeconds(30), () -> Stream.of(2, 3)
-                .anyMatch(nodeId -> Files.exists(getDataDirectory(NodeName.nameController(nodeId)).resolve("quorum.discarded"))));
+        boolean discarded = Polling.waitUntil(
+                Duration.ofSeconds(30),
+                () -> Stream.of(2, 3)
+                        .anyMatch(nodeId -> Files.exists(getDataDirectory(NodeName.nameController(nodeId))
+                                .resolve("quorum.discarded"))));
 
-        assertPromise(() -> assertThat(discarded).as("an intact controller has discarded its log").isFalse());
+        assertPromise(() -> assertThat(discarded)
+                .as("an intact controller has discarded its log")
+                .isFalse());
     }
 
     private Path getDataDirectory(NodeName node) {
