@@ -62,6 +62,7 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
         eraseDisks(List.of(leader));
         operator.restoreControllers();
 
+        store.setFaultInjector(_ -> StoreFault.NONE);
         // The leader could have moved the partition again, to a broker that no surviving disk lists.
         recoverAndVerify(endOffset);
     }
