@@ -1,5 +1,7 @@
 package io.tierlog.coordinator.transaction;
 
+import java.time.Duration;
+import java.util.OptionalLong;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
@@ -34,6 +36,9 @@ public final class TransactionCoordinator {
     private static final long DELIVERY_RECORD_DELAY_MS = 1_000;
 
     private static final long ABORT_RETRY_MS = 500;
+
+    /** The default {@code delivery.timeout.ms}, within which a producer sends the batch that its commit has overtaken. */
+    private static final long EARLY_COMMIT_TIMEOUT_NANOS = Duration.ofMinutes(2).toNanos();
 
     /** The cluster time of an image can be this much behind, which must not shorten a timeout. */
     private static final long CLUSTER_TIME_LAG_MS = 10_000;
@@ -195,6 +200,9 @@ public final class TransactionCoordinator {
             return confirmState(known, known.producer);
         }
         TransactionalId id = requireProducer(name, producer);
+        if (!id.isOpen() && commit && endsEpoch && !mayHaveLostRecords(id)) {
+            deferEarlyCommit(id);
+        }
         // With KIP-890 a client cannot know whether a failed write has begun its transaction.
         if (!id.isOpen() && (commit || !endsEpoch)) {
             throw new RequestException(
@@ -221,6 +229,11 @@ public final class TransactionCoordinator {
             Outcome outcome = request.cause() == TransactionRequest.Cause.ROUTINE
                     ? null
                     : abortAndFence(id, "cause=" + request.cause());
+            if (outcome != null) {
+                // Unlike after a timeout, the producer cannot obtain the next epoch by its own abort.
+                id.predecessor = ProducerIdentity.NONE;
+                table.writeId(id);
+            }
             return confirmState(id, new TransactionRequest.Response(id.name, number, outcome));
         }
         if (id != null) {
@@ -283,12 +296,23 @@ public final class TransactionCoordinator {
         id.producer = next;
         id.predecessor = expected;
         id.number = 0;
+        id.earlyCommitNanos = OptionalLong.empty();
         id.timeoutMs = timeoutMs;
         id.startWallClockMs = -1;
         id.changeTimeMs = host.getImage().clusterTimeMs();
         id.lostEndOffset = log.findLostEndOffset();
         table.writeId(id);
         return id;
+    }
+
+    /** Throws a retriable error for a limited time, because the Java client can send EndTxn before the transaction's first batch. */
+    private void deferEarlyCommit(TransactionalId id) {
+        long firstNanos = id.earlyCommitNanos.orElseGet(clock::getMonotonicNanos);
+        id.earlyCommitNanos = OptionalLong.of(firstNanos);
+        if (clock.getMonotonicNanos() - firstNanos < EARLY_COMMIT_TIMEOUT_NANOS) {
+            throw new RequestException(
+                    Errors.CONCURRENT_TRANSACTIONS, "The transaction of transactionalId=%s has no write yet".formatted(id.name));
+        }
     }
 
     private CompletableFuture<ProducerIdentity> endOpenTransaction(

@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.transaction;
 
+import java.util.OptionalLong;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.participant.Outcome;
@@ -34,6 +35,9 @@ final class TransactionalId {
 
     /** The {@link Outcome#number} of the open or the next transaction. */
     long number;
+
+    /** When the producer first requested the commit of a transaction that has not begun. It is not stored. */
+    OptionalLong earlyCommitNanos = OptionalLong.empty();
 
     int timeoutMs;
     long startWallClockMs = -1;
@@ -130,6 +134,7 @@ final class TransactionalId {
         decisions.removeIf(earlier -> !earlier.isPending());
         decisions.add(decision);
         participants.clear();
+        earlyCommitNanos = OptionalLong.empty();
         remoteAck = false;
         number = endsEpoch ? 0 : number + 1;
         predecessor = endsEpoch ? producer : ProducerIdentity.NONE;
