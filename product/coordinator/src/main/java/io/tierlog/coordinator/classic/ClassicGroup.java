@@ -3,7 +3,6 @@ package io.tierlog.coordinator.classic;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.log.GroupRecord;
-import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadlines;
 import io.tierlog.coordinator.membership.GroupConfig;
@@ -71,7 +70,7 @@ public final class ClassicGroup implements Membership {
         ClassicMember existing = hasMemberId && !reserved
                 ? members.requireMember(request.memberId(), instanceId)
                 : members.findInstance(instanceId);
-        List<Protocol> protocols = validateJoin(request, existing);
+        List<Protocol> protocols = validateJoin(origin, request, existing);
         if (existing != null) {
             return hasMemberId
                     ? rejoinMember(existing, request, protocols)
@@ -253,7 +252,7 @@ public final class ClassicGroup implements Membership {
     }
 
     /** Returns the protocols of a valid request, without duplicates. {@code existing} is the member that joins again. */
-    private List<Protocol> validateJoin(JoinGroupRequestData request, @Nullable ClassicMember existing) {
+    private List<Protocol> validateJoin(RequestOrigin origin, JoinGroupRequestData request, @Nullable ClassicMember existing) {
 
         if (request.sessionTimeoutMs() < config.minSessionTimeout().toMillis()
                 || request.sessionTimeoutMs() > config.maxSessionTimeout().toMillis()) {
@@ -285,7 +284,8 @@ public final class ClassicGroup implements Membership {
         budget.checkCapacity(
                 groupId,
                 StateBudget.Growth.MEMBERS,
-                sizeBytes - (existing == null ? 0 : ClassicMember.estimateBytes(existing.protocols)),
+                sizeBytes + MemberIds.estimateIdentityBytes(origin.createIdentity(request.memberId(), request.groupInstanceId()))
+ - (existing == null ? 0 : ClassicMember.estimateBytes(existing.protocols) + MemberIds.estimateIdentityBytes(existing.identity)),
                 Errors.GROUP_MAX_SIZE_REACHED);
         return protocols;
     }
@@ -341,7 +341,7 @@ public final class ClassicGroup implements Membership {
                 ? memberIds.generateMemberId(Objects.requireNonNullElse(instanceId, origin.clientId()))
                 : request.memberId();
         return members.addMember(
-                new MemberIdentity(memberId, instanceId, origin.clientId(), origin.clientHost()), this::expireMember);
+                origin.createIdentity(memberId, instanceId), this::expireMember);
     }
 
     private void updateMember(ClassicMember member, JoinGroupRequestData request, List<Protocol> protocols) {

@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.classic;
 
+import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadline;
@@ -51,7 +52,7 @@ final class ClassicMember {
         return OVERHEAD_BYTES
                 + protocols.stream()
                         .mapToLong(protocol ->
-                                (long) PROTOCOL_OVERHEAD_BYTES + protocol.name().length() + protocol.metadata().length)
+                                PROTOCOL_OVERHEAD_BYTES + StateBudget.estimateStringBytes(protocol.name()) + protocol.metadata().length)
                         .sum();
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The members of a classic group in join order, their indexes, and the ids that were issued but not yet used. */
 final class ClassicMembers {
-    private static final int RESERVATION_BYTES = 512;
+    private static final int RESERVATION_BYTES = 1024;
 
     private final GroupConfig config;
     private final StateBudget budget;
@@ -69,9 +69,9 @@ final class ClassicMembers {
     }
 
     ClassicMember addMember(MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
-        ClassicMember member = new ClassicMember(deadlines, identity, expiryHandler);
+        ClassicMember member = new ClassicMember(deadlines, MemberIds.truncateClientId(identity), expiryHandler);
         index.addMember(member);
-        budget.addMemberBytes(ClassicMember.estimateBytes(member.protocols));
+        budget.addMemberBytes(ClassicMember.estimateBytes(member.protocols) + MemberIds.estimateIdentityBytes(member.identity));
         return member;
     }
 
@@ -79,7 +79,7 @@ final class ClassicMembers {
         index.removeMember(member);
         setProtocols(member, List.of());
         setAssignment(member, ClassicMember.NO_BYTES);
-        budget.addMemberBytes(-ClassicMember.estimateBytes(member.protocols));
+        budget.addMemberBytes(-ClassicMember.estimateBytes(member.protocols) - MemberIds.estimateIdentityBytes(member.identity));
         member.session.cancel();
     }
 

@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.consumer;
 
+import java.util.TreeSet;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
@@ -45,7 +46,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ConsumerGroup implements Membership {
     private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroup.class);
-    private static final int MEMBER_BYTES = 2048;
+    private static final int MAX_RACK_ID_LENGTH = 128;
+
+    /** Includes a rack id of the maximum length, which any heartbeat can set. */
+    private static final int MEMBER_BYTES = 2048 + 2 * MAX_RACK_ID_LENGTH;
 
     private final GroupConfig config;
     private final StateBudget budget;
@@ -56,8 +60,12 @@ public final class ConsumerGroup implements Membership {
     private final String groupId;
     private final SubscriptionIndex subscriptions;
     private final Reconciler reconciler = new Reconciler();
+    private final Set<String> discardedMemberIds = new TreeSet<>();
     private final MemberIndex<ConsumerMember> members;
     private final TargetAssignment targets;
+
+    /** Set while a load discards the members of this group for lack of memory. */
+    private boolean discardsMembers;
 
     public ConsumerGroup(
             GroupConfig config,
@@ -76,7 +84,7 @@ public final class ConsumerGroup implements Membership {
         this.imageSupplier = imageSupplier;
         this.recordWriter = recordWriter;
         this.groupId = groupId;
-        this.subscriptions = new SubscriptionIndex(budget, pattern -> new PatternResolver(pattern, worker, deadlines));
+        this.subscriptions = new SubscriptionIndex(budget, pattern -> new PatternResolver(pattern, worker, deadlines, budget, groupId));
         this.members = new MemberIndex<>(groupId, member -> member.identity);
         this.targets = new TargetAssignment(
                 config, budget, clock, imageSupplier, recordWriter, groupId, members, subscriptions, reconciler);
@@ -101,7 +109,13 @@ public final class ConsumerGroup implements Membership {
             targets.raiseGroupEpoch();
         }
         member.session.renewSession();
-        targets.updateTargets(origin);
+        try {
+            targets.updateTargets(origin, member);
+        } catch (RequestException refusal) {
+            // The refusal is not thrown, because the state has changed.
+            removeMemberAndRebalance(member, "the topics of its subscription exceed the memory for groups");
+            return new ConsumerGroupHeartbeatResponseData().setErrorCode(refusal.getError().code()).setErrorMessage(refusal.getMessage());
+        }
         if (joining) {
             reconciler.trimToTarget(member);
         }
@@ -152,6 +166,7 @@ public final class ConsumerGroup implements Membership {
 
     public void replayGroup(GroupRecord.ConsumerGroupChanged record) {
         targets.replayGroup(record);
+        enforceLoadLimit();
     }
 
     public void replayMember(GroupRecord.ConsumerMemberChanged record) {
@@ -162,6 +177,7 @@ public final class ConsumerGroup implements Membership {
         }
         setSubscription(member, entry);
         member.restoreState(record);
+        enforceLoadLimit();
     }
 
     /** The member is missing if its record was deleted; the checkpoint that follows then has both. */
@@ -174,6 +190,7 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public void replayRemoval(String memberId) {
+        discardedMemberIds.remove(memberId);
         ConsumerMember member = members.findMember(memberId);
         if (member != null) {
             removeMemberFromMemory(member);
@@ -182,6 +199,12 @@ public final class ConsumerGroup implements Membership {
 
     @Override
     public void resumeMembers() {
+        if (!discardedMemberIds.isEmpty()) {
+            LOG.warn("Removing memberCount={} from groupId={}, because the stored members exceed the memory for groups", discardedMemberIds.size(), groupId);
+            discardedMemberIds.forEach(memberId -> recordWriter.accept(new GroupRecord.MemberRemoved(groupId, memberId)));
+            discardedMemberIds.clear();
+            targets.raiseGroupEpoch();
+        }
         for (ConsumerMember member : members.getAll()) {
             member.session.resumeSession();
             reconciler.resumeMember(member);
@@ -279,6 +302,18 @@ public final class ConsumerGroup implements Membership {
                         .toList());
     }
 
+    /** Discards all members during a load that could otherwise exhaust the heap. They join again as far as the budget allows. */
+    private void enforceLoadLimit() {
+        discardsMembers |= budget.exceedsLoadLimit();
+        if (discardsMembers) {
+            for (ConsumerMember member : List.copyOf(members.getAll())) {
+                discardedMemberIds.add(member.getMemberId());
+                removeMemberFromMemory(member);
+            }
+            targets.clearPartitionCounts();
+        }
+    }
+
     private ConsumerMember joinGroup(RequestOrigin origin, ConsumerGroupHeartbeatRequestData request) {
         ConsumerMember existing = members.findMember(request.memberId());
         if (existing != null) {
@@ -293,13 +328,13 @@ public final class ConsumerGroup implements Membership {
                     "instanceId=%s is in use by memberId=%s"
                             .formatted(request.instanceId(), predecessor.getMemberId()));
         }
+        MemberIdentity identity = origin.createIdentity(
+                request.memberId().isEmpty() ? memberIds.generateMemberId(origin.clientId()) : request.memberId(), request.instanceId());
         SubscriptionIndex.Entry entry = prepareSubscription(
                 Objects.requireNonNull(HeartbeatMessages.readSubscription(request, HeartbeatMessages.NO_SUBSCRIPTION)),
-                predecessor == null ? null : predecessor.subscriptionEntry);
-        String memberId =
-                request.memberId().isEmpty() ? memberIds.generateMemberId(origin.clientId()) : request.memberId();
-        ConsumerMember member = addMember(
-                new MemberIdentity(memberId, request.instanceId(), origin.clientId(), origin.clientHost()), entry);
+                predecessor == null ? null : predecessor.subscriptionEntry,
+                estimateMemberBytes(identity) - (predecessor == null ? 0 : estimateMemberBytes(predecessor.identity)));
+        ConsumerMember member = addMember(identity, entry);
         if (predecessor != null) {
             reconciler.transferPartitions(predecessor, member);
             removeMemberDurably(predecessor);
@@ -329,7 +364,7 @@ public final class ConsumerGroup implements Membership {
         Subscription subscription = HeartbeatMessages.readSubscription(
                 request, request.memberEpoch() == 0 ? HeartbeatMessages.NO_SUBSCRIPTION : previous);
         if (subscription != null && !subscription.equals(previous)) {
-            setSubscription(member, prepareSubscription(subscription, member.subscriptionEntry));
+            setSubscription(member, prepareSubscription(subscription, member.subscriptionEntry, 0));
             targets.raiseGroupEpoch();
             changed = true;
         }
@@ -337,8 +372,9 @@ public final class ConsumerGroup implements Membership {
             member.rebalanceTimeoutMs = request.rebalanceTimeoutMs();
             changed = true;
         }
-        if (request.rackId() != null && !request.rackId().equals(member.rackId)) {
-            member.rackId = request.rackId();
+        String rackId = request.rackId() == null ? member.rackId : MemberIds.truncateId(request.rackId(), MAX_RACK_ID_LENGTH);
+        if (!Objects.equals(rackId, member.rackId)) {
+            member.rackId = rackId;
             changed = true;
         }
         return changed;
@@ -346,13 +382,13 @@ public final class ConsumerGroup implements Membership {
 
     /** Checks the limits for a member whose entry {@code replaced} is replaced, or for a new member if that is null. */
     private SubscriptionIndex.Entry prepareSubscription(
-            Subscription subscription, SubscriptionIndex.@Nullable Entry replaced) {
+            Subscription subscription, SubscriptionIndex.@Nullable Entry replaced, long memberGrowthBytes) {
         config.checkMemberBytes("subscription", SubscriptionIndex.estimateBytes(subscription));
         SubscriptionIndex.Entry entry = subscriptions.prepareEntry(subscription, replaced);
         budget.checkCapacity(
                 groupId,
                 StateBudget.Growth.MEMBERS,
-                (replaced == null ? MEMBER_BYTES : 0) + subscriptions.estimateGrowthBytes(entry),
+                memberGrowthBytes + subscriptions.estimateGrowthBytes(entry),
                 Errors.GROUP_MAX_SIZE_REACHED);
         return entry;
     }
@@ -383,13 +419,13 @@ public final class ConsumerGroup implements Membership {
                 deadlines,
                 recordWriter,
                 groupId,
-                identity,
+                MemberIds.truncateClientId(identity),
                 entry,
                 this::handleIdleMember,
                 expired -> removeMemberAndRebalance(expired, "it exceeded its rebalance timeout"));
         members.addMember(member);
         subscriptions.retainEntry(entry);
-        budget.addMemberBytes(MEMBER_BYTES);
+        budget.addMemberBytes(estimateMemberBytes(member.identity));
         return member;
     }
 
@@ -427,7 +463,11 @@ public final class ConsumerGroup implements Membership {
         subscriptions.releaseEntry(member.subscriptionEntry);
         member.session.cancelSession();
         member.revocation.cancel();
-        budget.addMemberBytes(-MEMBER_BYTES);
+        budget.addMemberBytes(-estimateMemberBytes(member.identity));
+    }
+
+    private static long estimateMemberBytes(MemberIdentity identity) {
+        return MEMBER_BYTES + MemberIds.estimateIdentityBytes(identity);
     }
 
     private void writeMember(ConsumerMember member) {

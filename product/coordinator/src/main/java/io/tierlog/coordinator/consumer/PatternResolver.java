@@ -1,5 +1,8 @@
 package io.tierlog.coordinator.consumer;
 
+import org.apache.kafka.common.protocol.Errors;
+import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
@@ -17,9 +20,12 @@ final class PatternResolver {
     private static final long MAX_INLINE_COST = 8_000;
 
     private static final long POLL_INTERVAL_MS = 5;
+    private static final int MATCH_BYTES = 160;
 
     private final TopicPattern pattern;
     private final Worker worker;
+    private final StateBudget budget;
+    private final String groupId;
 
     /** Unlike a completion callback, it ends with the partition's state. */
     private final Deadline poll;
@@ -27,8 +33,12 @@ final class PatternResolver {
     private @Nullable PatternResolution completed;
     private @Nullable PatternResolution running;
     private CompletableFuture<Boolean> step = CompletableFuture.completedFuture(true);
+    private @Nullable RequestException unreportedRefusal;
+    private long matchBytes;
 
-    PatternResolver(TopicPattern pattern, Worker worker, Deadlines deadlines) {
+    PatternResolver(TopicPattern pattern, Worker worker, Deadlines deadlines, StateBudget budget, String groupId) {
+        this.budget = budget;
+        this.groupId = groupId;
         this.pattern = pattern;
         this.worker = worker;
         this.poll = deadlines.createDeadline(this::pollStep);
@@ -37,11 +47,11 @@ final class PatternResolver {
     /** Returns the latest result, which may be for an earlier image, or null if there is none yet. */
     @Nullable
     PatternResolution resolvePattern(MetadataImage image, Predicate<String> topicFilter) {
-        if (running == null && (completed == null || !completed.isCurrent(image))) {
+        if (running == null && unreportedRefusal == null && (completed == null || !completed.isCurrent(image))) {
             PatternResolution resolution = new PatternResolution(pattern, image, topicFilter, completed);
             if ((long) image.topicIdsByName().size() * pattern.getInstructionCount() <= MAX_INLINE_COST
                     && resolution.runStep()) {
-                completed = resolution;
+                completed = chargeMatches(resolution.getMatchCount()) ? resolution : completed;
             } else {
                 running = resolution;
                 submitStep(resolution);
@@ -53,6 +63,30 @@ final class PatternResolver {
     void cancelResolution() {
         poll.cancel();
         running = null;
+        chargeMatches(0);
+    }
+
+    /** Throws once if the last resolution exceeded the budget. The next heartbeat then starts another one. */
+    void reportRefusal() {
+        RequestException refusal = unreportedRefusal;
+        unreportedRefusal = null;
+        if (refusal != null) {
+            throw refusal;
+        }
+    }
+
+    /** Replaces the charge by that of {@code matchCount} names, and returns whether the budget allowed it. */
+    private boolean chargeMatches(int matchCount) {
+        long growthBytes = (long) MATCH_BYTES * matchCount - matchBytes;
+        try {
+            budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS, growthBytes, Errors.GROUP_MAX_SIZE_REACHED);
+        } catch (RequestException refusal) {
+            unreportedRefusal = refusal;
+            return false;
+        }
+        budget.addMemberBytes(growthBytes);
+        matchBytes += growthBytes;
+        return true;
     }
 
     private void submitStep(PatternResolution resolution) {
@@ -63,11 +97,17 @@ final class PatternResolver {
     private void pollStep() {
         if (!step.isDone()) {
             poll.setTimeout(POLL_INTERVAL_MS);
-        } else if (step.resultNow()) {
-            completed = running;
+        } else if (running != null && step.resultNow()) {
+            completed = chargeMatches(running.getMatchCount()) ? running : completed;
             running = null;
         } else if (running != null) {
-            submitStep(running);
+            int completedCount = completed == null ? 0 : completed.getMatchCount();
+            if (chargeMatches(Math.max(completedCount, running.getMatchCount()))) {
+                submitStep(running);
+            } else {
+                running = null;
+                chargeMatches(completedCount);
+            }
         }
     }
 }

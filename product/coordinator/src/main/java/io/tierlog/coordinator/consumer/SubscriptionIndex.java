@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
 final class SubscriptionIndex {
     private static final Logger LOG = LoggerFactory.getLogger(SubscriptionIndex.class);
     private static final int NAME_OVERHEAD_BYTES = 64;
-    private static final int MATCH_BYTES = 160;
 
     /** Each expression can select every topic, and a heartbeat after a change of topics visits all selected ones. */
     private static final int MAX_PATTERN_COUNT = 16;
@@ -43,13 +42,20 @@ final class SubscriptionIndex {
         private final @Nullable PatternResolver resolver;
         private @Nullable Map<String, UUID> resolvedNames;
         private @Nullable PatternResolution resolution;
-        private long sizeBytes;
+        private final long sizeBytes;
         private int memberCount;
 
         private Entry(Subscription subscription, @Nullable PatternResolver resolver, long patternBytes) {
             this.subscription = subscription;
             this.resolver = resolver;
             this.sizeBytes = estimateBytes(subscription) + patternBytes;
+        }
+
+        /** Throws if the budget could not hold the matches of the regular expression. */
+        void checkResolution() {
+            if (resolver != null) {
+                resolver.reportRefusal();
+            }
         }
     }
 
@@ -70,7 +76,7 @@ final class SubscriptionIndex {
 
     static long estimateBytes(Subscription subscription) {
         return subscription.topicNames().stream()
-                        .mapToLong(name -> NAME_OVERHEAD_BYTES + (long) name.length())
+                        .mapToLong(name -> NAME_OVERHEAD_BYTES + StateBudget.estimateStringBytes(name))
                         .sum()
                 + subscription.regex().length();
     }
@@ -204,10 +210,6 @@ final class SubscriptionIndex {
     private void updateMatches(Entry entry, MetadataImage image, Predicate<String> topicFilter) {
         PatternResolution resolution = Objects.requireNonNull(entry.resolver).resolvePattern(image, topicFilter);
         if (resolution != null && resolution != entry.resolution) {
-            long growthBytes = (long) MATCH_BYTES
-                    * (resolution.getMatchCount() - (entry.resolution == null ? 0 : entry.resolution.getMatchCount()));
-            budget.addMemberBytes(growthBytes);
-            entry.sizeBytes += growthBytes;
             entry.resolution = resolution;
             entry.resolvedNames = null;
             resolvedTopics = null;

@@ -1,5 +1,7 @@
 package io.tierlog.coordinator.consumer;
 
+import java.util.Objects;
+import org.apache.kafka.common.protocol.Errors;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.assignor.Assignor;
@@ -79,14 +81,24 @@ final class TargetAssignment {
         return changeTimeMs;
     }
 
+    /** Throws before any change of the targets if the budget cannot hold the topics that {@code member} subscribes to. */
     @SuppressWarnings("ReferenceEquality") // Most heartbeats find the same map, and need not compare its entries.
-    void updateTargets(RequestOrigin origin) {
+    void updateTargets(RequestOrigin origin, ConsumerMember member) {
         SortedMap<UUID, Integer> currentCounts =
                 subscriptions.resolvePartitionCounts(imageSupplier.get(), origin.topicFilter());
+        member.subscriptionEntry.checkResolution();
         if (currentCounts == null) {
             return;
         }
         if (currentCounts != partitionCounts) {
+            long growthBytes = PARTITION_BYTES * (sumCounts(currentCounts) - sumCounts(partitionCounts));
+            if (member.subscriptionEntry.topicIds.stream()
+                    .anyMatch(topicId -> !Objects.equals(currentCounts.get(topicId), partitionCounts.get(topicId)))) {
+                budget.checkCapacity(groupId, StateBudget.Growth.MEMBERS, growthBytes, Errors.GROUP_MAX_SIZE_REACHED);
+            } else if (!budget.hasCapacity(StateBudget.Growth.MEMBERS, growthBytes)) {
+                // The targets stay until the members that cause the growth have been removed.
+                return;
+            }
             boolean topicsChanged = !currentCounts.equals(partitionCounts);
             setPartitionCounts(currentCounts);
             if (topicsChanged) {

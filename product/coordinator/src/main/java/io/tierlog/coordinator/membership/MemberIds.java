@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.membership;
 
+import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.common.RequestException;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -26,6 +27,25 @@ public final class MemberIds {
     }
 
     public String generateMemberId(String prefix) {
-        return prefix.substring(0, Math.min(prefix.length(), MAX_PREFIX_LENGTH)) + "-" + idGenerator.get();
+        return truncateId(prefix, MAX_PREFIX_LENGTH) + "-" + idGenerator.get();
+    }
+
+    /** Returns the identity that a group retains. The client id only describes a member. */
+    public static MemberIdentity truncateClientId(MemberIdentity identity) {
+        return new MemberIdentity(identity.memberId(), identity.instanceId(), truncateId(identity.clientId(), GroupConfig.MAX_ID_LENGTH), identity.clientHost());
+    }
+
+    /** Returns the heap of the characters that a group retains of {@code identity}. */
+    public static long estimateIdentityBytes(MemberIdentity identity) {
+        return StateBudget.estimateStringBytes(identity.memberId())
+                + StateBudget.estimateStringBytes(identity.instanceId())
+                + StateBudget.estimateStringBytes(truncateClientId(identity).clientId());
+    }
+
+    /** Never splits a surrogate pair, because the log's format cannot encode half of one. */
+    public static String truncateId(String id, int maxLength) {
+        return id.length() <= maxLength
+                ? id
+                : id.substring(0, Character.isHighSurrogate(id.charAt(maxLength - 1)) ? maxLength - 1 : maxLength);
     }
 }

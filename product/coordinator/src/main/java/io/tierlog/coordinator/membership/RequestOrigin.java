@@ -1,6 +1,12 @@
 package io.tierlog.coordinator.membership;
 
+import org.jspecify.annotations.Nullable;
+import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import java.util.function.Predicate;
 
 /** The sender of a request, the version of the request, and the names of the topics that the sender may describe. */
-public record RequestOrigin(String clientId, String clientHost, short version, Predicate<String> topicFilter) {}
+public record RequestOrigin(String clientId, String clientHost, short version, Predicate<String> topicFilter) {
+    public MemberIdentity createIdentity(String memberId, @Nullable String instanceId) {
+        return new MemberIdentity(memberId, instanceId, clientId, clientHost);
+    }
+}

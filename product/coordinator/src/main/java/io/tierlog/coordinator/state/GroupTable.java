@@ -150,7 +150,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
         if (!groups.containsKey(groupId)) {
             budget.checkCapacity(
                     groupId,
-                    StateBudget.Growth.FURTHER_OFFSETS,
+                    StateBudget.Growth.EMPTY_GROUP,
                     Group.estimateEmptyBytes(groupId),
                     Errors.GROUP_MAX_SIZE_REACHED);
         }

@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.state;
 
+import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
 import java.util.ArrayList;
@@ -173,6 +174,6 @@ final class OffsetTable {
     }
 
     private static long estimateMetadataBytes(String value) {
-        return value.isEmpty() ? 0 : METADATA_BYTES + (long) value.length();
+        return value.isEmpty() ? 0 : METADATA_BYTES + StateBudget.estimateStringBytes(value);
     }
 }

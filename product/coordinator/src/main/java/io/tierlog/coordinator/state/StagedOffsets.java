@@ -157,7 +157,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     void stageOffsets(String groupId, ProducerIdentity producer, List<CommittedOffset> offsets) {
         budget.checkCapacity(
                 groupId,
-                StateBudget.Growth.FURTHER_OFFSETS,
+                StateBudget.Growth.OPEN_TRANSACTION,
                 estimateBytes(groupId, offsets),
                 Errors.INVALID_COMMIT_OFFSET_SIZE);
         GroupRecord.OffsetsStaged earlier =
@@ -252,7 +252,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     }
 
     private void addToIndex(GroupRecord.OffsetsStaged staged) {
-        budget.addOffsetBytes(estimateBytes(staged.groupId(), staged.offsets()));
+        budget.addOpenTransactionBytes(estimateBytes(staged.groupId(), staged.offsets()));
         Iterator<Long> sequenceNumbers = staged.sequenceNumbers().iterator();
         for (CommittedOffset offset : staged.offsets()) {
             long sequenceNumber = sequenceNumbers.hasNext() ? sequenceNumbers.next() : 0;
@@ -266,7 +266,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     }
 
     private void removeFromIndex(GroupRecord.OffsetsStaged staged) {
-        budget.addOffsetBytes(-estimateBytes(staged.groupId(), staged.offsets()));
+        budget.addOpenTransactionBytes(-estimateBytes(staged.groupId(), staged.offsets()));
         for (CommittedOffset offset : staged.offsets()) {
             setSequenceNumbers(
                     staged.groupId(),

@@ -108,10 +108,7 @@ public final class TransactionCoordinator {
         long expiredTimeMs =
                 host.getImage().clusterTimeMs() - config.idExpiration().toMillis();
         table.listIds().stream()
-                .filter(id -> id.changeTimeMs <= expiredTimeMs
-                        && !id.isOpen()
-                        && !id.hasPendingDecision()
-                        && !deadlinesById.containsKey(id))
+                .filter(id -> id.changeTimeMs <= expiredTimeMs && isIdle(id))
                 .forEach(table::expireId);
     }
 
@@ -168,7 +165,7 @@ public final class TransactionCoordinator {
         if (added.isEmpty()) {
             return confirmState(id, id.number);
         }
-        table.checkCapacity(name, (long) added.size() * TransactionalId.PARTICIPANT_BYTES);
+        table.checkParticipantCapacity(name, added.size());
         if (!id.isOpen()) {
             id.startWallClockMs = Math.max(0, clock.getWallClockMillis());
             id.changeTimeMs = host.getImage().clusterTimeMs();
@@ -276,7 +273,7 @@ public final class TransactionCoordinator {
         TransactionalId id = table.findId(name);
         if (id == null) {
             id = new TransactionalId(name);
-            table.checkCapacity(name, id.estimateBytes());
+            table.reserveCapacity(id, host.getImage().clusterTimeMs(), this::isIdle);
         } else if (!expected.equals(ProducerIdentity.NONE) && !expected.equals(id.producer)) {
             if (!expected.equals(id.predecessor) || mayHaveLostRecords(id)) {
                 throw createFencedException(id, expected);
@@ -434,6 +431,10 @@ public final class TransactionCoordinator {
                     Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
         }
         return new GroupRecord.Participant(partitionId, partition.remoteLog().findLostEndOffset());
+    }
+
+    private boolean isIdle(TransactionalId id) {
+        return !id.isOpen() && !id.hasPendingDecision() && !deadlinesById.containsKey(id);
     }
 
     private boolean mayHaveLostRecords(TransactionalId id) {

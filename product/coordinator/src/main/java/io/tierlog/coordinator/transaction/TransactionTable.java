@@ -1,5 +1,10 @@
 package io.tierlog.coordinator.transaction;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.time.Duration;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
@@ -17,12 +22,21 @@ import org.jspecify.annotations.Nullable;
 /** The transactional ids of one partition of the offsets topic, with their records and their memory. Owned by the shard. */
 public final class TransactionTable {
     /** An id, and the values with which it was last indexed. */
-    private record Entry(TransactionalId id, List<Long> producerIds, long sizeBytes) {}
+    private record Entry(TransactionalId id, List<Long> producerIds, long participantBytes) {}
+
+    /** A new id stays at least until this many further ones of its partition follow, or a quarter of all. */
+    private static final int MIN_SINGLE_USE_COUNT = 256;
+
+    private static final long MIN_IDLE_MS = Duration.ofHours(1).toMillis();
 
     private final StateLog log;
     private final Clock clock;
     private final StateBudget budget;
+
+    /** In the order of their last change. */
     private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+    private final Set<TransactionalId> singleUseIds = new LinkedHashSet<>();
     private final Map<Long, TransactionalId> idsByProducerId = new HashMap<>();
 
     public TransactionTable(StateLog log, StateBudget budget, Clock clock) {
@@ -89,14 +103,36 @@ public final class TransactionTable {
         return idsByProducerId.get(producerId);
     }
 
-    /** Throws unless the budget has {@code sizeBytes} left. New ids are refused before the transactions of existing ones. */
-    void checkCapacity(String name, long sizeBytes) {
-        boolean exists = entries.containsKey(name);
+    void checkParticipantCapacity(String name, int participantCount) {
         budget.checkCapacity(
                 name,
-                exists ? StateBudget.Growth.FURTHER_OFFSETS : StateBudget.Growth.FIRST_OFFSETS,
-                sizeBytes,
-                exists ? Errors.CONCURRENT_TRANSACTIONS : Errors.POLICY_VIOLATION);
+                StateBudget.Growth.OPEN_TRANSACTION,
+                (long) participantCount * TransactionalId.PARTICIPANT_BYTES,
+                Errors.CONCURRENT_TRANSACTIONS);
+    }
+
+    /** Makes room for {@code newId} by expiring idle ids early, or throws. It frees up to twice its size, so that an excess shrinks. */
+    void reserveCapacity(TransactionalId newId, long clusterTimeMs, Predicate<TransactionalId> isIdle) {
+        long sizeBytes = newId.estimateIdleBytes();
+        long freedBytes = 0;
+        while (freedBytes < 2 * sizeBytes && !budget.hasCapacity(StateBudget.Growth.ADDITIONAL_TRANSACTIONAL_ID, sizeBytes)) {
+            Optional<TransactionalId> oldest = singleUseIds.size() > Math.max(MIN_SINGLE_USE_COUNT, entries.size() / 4)
+                    ? singleUseIds.stream().filter(isIdle).findFirst()
+                    : Optional.empty();
+            if (oldest.isEmpty() && !budget.hasCapacity(StateBudget.Growth.TRANSACTIONAL_ID, sizeBytes)) {
+                oldest = entries.values().stream()
+                        .map(Entry::id)
+                        .filter(isIdle)
+                        .findFirst()
+                        .filter(id -> clusterTimeMs - id.changeTimeMs >= MIN_IDLE_MS);
+            }
+            if (oldest.isEmpty()) {
+                break;
+            }
+            freedBytes += oldest.get().estimateIdleBytes();
+            expireId(oldest.get());
+        }
+        budget.checkCapacity(newId.name, StateBudget.Growth.TRANSACTIONAL_ID, sizeBytes - freedBytes, Errors.POLICY_VIOLATION);
     }
 
     /** Adds {@code id} if it is new, and writes its complete state. */
@@ -133,17 +169,23 @@ public final class TransactionTable {
 
     private void indexId(TransactionalId id) {
         removeId(id.name);
-        Entry entry = new Entry(id, id.listProducerIds(), id.estimateBytes());
+        Entry entry = new Entry(id, id.listProducerIds(), id.estimateParticipantBytes());
         entries.put(id.name, entry);
         entry.producerIds().forEach(producerId -> idsByProducerId.put(producerId, id));
-        budget.addOffsetBytes(entry.sizeBytes());
+        if (id.isSingleUse()) {
+            singleUseIds.add(id);
+        }
+        budget.addTransactionalIdBytes(id.estimateIdleBytes());
+        budget.addOpenTransactionBytes(entry.participantBytes());
     }
 
     private void removeId(String name) {
         Entry entry = entries.remove(name);
         if (entry != null) {
             entry.producerIds().forEach(idsByProducerId::remove);
-            budget.addOffsetBytes(-entry.sizeBytes());
+            singleUseIds.remove(entry.id());
+            budget.addTransactionalIdBytes(-entry.id().estimateIdleBytes());
+            budget.addOpenTransactionBytes(-entry.participantBytes());
         }
     }
 }

@@ -172,11 +172,20 @@ final class TransactionalId {
         return committed ? TransactionState.COMPLETE_COMMIT : TransactionState.COMPLETE_ABORT;
     }
 
-    long estimateBytes() {
+    /** Returns whether the id has had at most one transaction, like each id of a Flink sink. */
+    boolean isSingleUse() {
+        return producer.epoch() + number <= 1 && predecessor.epoch() <= 0;
+    }
+
+    long estimateIdleBytes() {
+        return OVERHEAD_BYTES + 2L * name.length();
+    }
+
+    long estimateParticipantBytes() {
         long participantCount = participants.size();
         for (Decision decision : decisions) {
             participantCount += decision.pendingParticipants().size();
         }
-        return OVERHEAD_BYTES + 2L * name.length() + participantCount * PARTICIPANT_BYTES;
+        return participantCount * PARTICIPANT_BYTES;
     }
 }
