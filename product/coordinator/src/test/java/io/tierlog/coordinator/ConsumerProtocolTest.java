@@ -2,6 +2,7 @@ package io.tierlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.UUID;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.membership.GroupConfig;
@@ -220,6 +221,41 @@ class ConsumerProtocolTest {
                 .isEqualTo(Errors.STALE_MEMBER_EPOCH);
         assertThat(broker.awaitRefusal(broker.commitOffset(GROUP_ID, second.memberId, 2, lostIndex, 1)))
                 .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    @Test
+    void refusesCommitOfPartitionThatAnotherMemberOwns() {
+        Member first = new Member(null).exchangeHeartbeat();
+        Member second = new Member(null);
+        reconcileMembers(List.of(first, second));
+        boolean firstOwns = first.owned.getFirst().index() == 0;
+        Member owner = firstOwns ? first : second;
+        Member other = firstOwns ? second : first;
+        broker.await(broker.commitOffset(GROUP_ID, owner.memberId, owner.epoch, 0, 50));
+
+        var response = broker.await(broker.commitOffset(GROUP_ID, other.memberId, other.epoch, 0, 10));
+        assertThat(broker.await(broker.fetchOffset(GROUP_ID))).isEqualTo(50);
+        assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isEqualTo(Errors.STALE_MEMBER_EPOCH.code());
+
+        owner.leaveGroup();
+        broker.await(broker.commitOffset(GROUP_ID, other.memberId, other.epoch, 0, 60));
+        assertThat(broker.await(broker.fetchOffset(GROUP_ID))).isEqualTo(60);
+    }
+
+    @Test
+    void givesReturningStaticMemberNoTopicOutsideItsNewSubscription() {
+        IntStream.range(0, 3000).forEach(index -> broker.setTopic("other-" + index, 1));
+        UUID depotId = broker.setTopic("depot-1", 3);
+        Member original = new Member("instance");
+        reconcileMembers(List.of(original));
+        original.leaveGroup();
+
+        Member successor = new Member("instance");
+        var response = broker.await(successor.sendHeartbeat(successor.createRequest().setSubscribedTopicNames(List.of())));
+        assertThat(response.assignment().topicPartitions()).noneMatch(topic -> topic.partitions().size() == 6);
+        successor.epoch = response.memberEpoch();
+        reconcileMembers(List.of(successor));
+        assertThat(successor.owned).hasSize(3).allMatch(partitionId -> partitionId.topicId().equals(depotId));
     }
 
     @Test

@@ -117,6 +117,10 @@ public final class ConsumerGroup implements Membership {
             return new ConsumerGroupHeartbeatResponseData().setErrorCode(refusal.getError().code()).setErrorMessage(refusal.getMessage());
         }
         if (joining) {
+            if (targets.getGroupEpoch() > targets.getAssignmentEpoch()) {
+                // The target may be that of an earlier subscription.
+                member.target.removeIf(partitionId -> !member.subscriptionEntry.topicIds.contains(partitionId.topicId()));
+            }
             reconciler.trimToTarget(member);
         }
         boolean reconciled = reconciler.reconcileMember(
@@ -272,6 +276,15 @@ public final class ConsumerGroup implements Membership {
                 .map(Topic::name);
         return Optional.of(Stream.concat(subscriptions.listTopicNames().stream(), assignedNames)
                 .collect(Collectors.toSet()));
+    }
+
+    /** Returns whether {@code request} has its member's current epoch, and another member holds {@code partitionId}. */
+    public boolean isHeldByOtherMember(OffsetCommitRequestData request, PartitionId partitionId) {
+        ConsumerMember member = members.findMember(request.memberId());
+        return member != null
+                && member.epoch == request.generationIdOrMemberEpoch()
+                && reconciler.isHeld(partitionId)
+                && !member.holdsSince(partitionId, member.epoch);
     }
 
     /** A commit may overlap the heartbeat that raises the member's epoch, so an older epoch counts for partitions that it kept. */

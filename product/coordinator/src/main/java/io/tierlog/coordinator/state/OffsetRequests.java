@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.state;
 
+import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -65,6 +66,7 @@ public final class OffsetRequests {
     /** Commits the offsets at once or, if {@code sender} has a producer, stages them for its open transaction. */
     public OffsetCommitResponseData commitOffsets(OffsetCommitRequestData request, CommitSender sender) {
         ProducerIdentity producer = sender.producer();
+        Membership membership = table.findMembership(request.groupId());
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<CommittedOffset> offsets = new ArrayList<>();
         for (var requestTopic : request.topics()) {
@@ -85,6 +87,9 @@ public final class OffsetRequests {
                             : Errors.UNKNOWN_TOPIC_OR_PARTITION;
                 } else if (metadata.length() > config.maxOffsetMetadataLength()) {
                     error = Errors.OFFSET_METADATA_TOO_LARGE;
+                } else if (membership instanceof ConsumerGroup members
+                        && members.isHeldByOtherMember(request, new PartitionId(topic.topicId(), partition.partitionIndex()))) {
+                    error = producer == null ? Errors.STALE_MEMBER_EPOCH : Errors.ILLEGAL_GENERATION;
                 } else {
                     offsets.add(new CommittedOffset(
                             new PartitionId(topic.topicId(), partition.partitionIndex()),
