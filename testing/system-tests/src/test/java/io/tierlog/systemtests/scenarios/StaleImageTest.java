@@ -9,20 +9,29 @@ import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.NodeSettings;
 import io.tierlog.systemtests.harness.SecuredCluster;
+import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.protocol.RawConnection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +44,48 @@ class StaleImageTest {
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(2);
+
+    @Test
+    void acknowledgesNoRecordIntoADeletedTopicAfterAPause() throws Exception {
+        cluster.start();
+        TestClients clients = cluster.addResource(
+                new TestClients(cluster.getLayout().getAddress(OTHER_BROKER).toString()));
+        for (int index = 0; index < 3; index++) {
+            TopicPartition partition = new TopicPartition("events-" + index, 0);
+            clients.createTopic(new NewTopic(partition.topic(), Map.of(0, List.of(1))));
+            clients.produceValues(partition, List.of("old"));
+            try (RawConnection connection =
+                            new RawConnection(cluster.getLayout().getAddress(BROKER));
+                    RawConnection admin = new RawConnection(cluster.getLayout().getAddress(OTHER_BROKER))) {
+                connection.call(new MetadataRequestData(), 12);
+                cluster.pauseNodes(BROKER);
+                DeleteTopicsResponseData deletion = admin.call(
+                        new DeleteTopicsRequestData()
+                                .setTopicNames(List.of(partition.topic()))
+                                .setTimeoutMs(30_000),
+                        5);
+                assertThat(deletion.responses().find(partition.topic()).errorCode())
+                        .isZero();
+
+                FutureTask<ProduceResponseData> response =
+                        new FutureTask<>(() -> connection.call(createProduce(partition), 12));
+                Thread.startVirtualThread(response);
+                cluster.resumeNodes(BROKER);
+
+                assertThat(Errors.forCode(response.get()
+                                .responses()
+                                .iterator()
+                                .next()
+                                .partitionResponses()
+                                .getFirst()
+                                .errorCode()))
+                        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+            }
+            Conditions.waitUntil(
+                    "broker 1 is active",
+                    () -> clients.getAdmin().describeCluster().nodes().get().size() == 2);
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -88,6 +139,17 @@ class StaleImageTest {
         Endpoint address = cluster.getLayout().getAddress(broker);
         return new RawConnection(
                 secured.createTlsContext().getSocketFactory().createSocket(address.host(), address.port()));
+    }
+
+    private static ProduceRequestData createProduce(TopicPartition partition) {
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(partition.topic())
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setRecords(RawClient.createBatch(List.of("000000000001"))))));
+        return request;
     }
 
     /** Returns the size of the fetched records, or -1 if the broker closes the connection. */
