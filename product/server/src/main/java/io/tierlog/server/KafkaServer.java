@@ -132,13 +132,11 @@ final class KafkaServer {
                 createOperatorHandler(metadata, logService),
                 new BatchAppender(logService::appendBatch, config.shardCount(), environment.fatalErrorHandler()),
                 queues);
-        return new KafkaListener.Shard(
-                loop,
-                new ClientRedirection(
+        RequestProcessor redirection = new ClientRedirection(
                         dispatcher,
                         (session, apiKeyId) -> ClientRedirection.shouldLeaveBroker(
-                                broker.getHealth(), environment.random(), session, apiKeyId),
-                        loop));
+                                broker.getHealth(), environment.random(), session, apiKeyId), loop);
+return new KafkaListener.Shard(loop, new PauseGuard(redirection, broker.getControllerClient(), loop, environment.clock()));
     }
 
     private ApiTable createApiTable(ShardMetadata metadata, LogService logService) {

@@ -40,7 +40,9 @@ public final class ClientConnection {
     /** ApiVersions, the login, Metadata and InitProducerId or FindCoordinator, some of them twice. */
     private static final int SETUP_REQUEST_COUNT = 10;
 
-    private final Channel channel;
+    private static final int READINESS_INTERVAL_MS = 10;
+
+private final Channel channel;
     private final InetSocketAddress remoteAddress;
     private final ListenerConfig.ConnectionLimits limits;
     private final FrameReader frames;
@@ -348,6 +350,7 @@ public final class ClientConnection {
     }
 
     private boolean canStartRequest() {
+if (!shard.getProcessor().isReady()) { throttleRequests(READINESS_INTERVAL_MS); }
         if (throttled || paced || migrationTarget != null || memory.getUnwrittenBytes() >= limits.maxUnwrittenBytes()) {
             return false;
         }

@@ -10,4 +10,7 @@ public interface RequestProcessor {
      * @param frame the request without its size prefix; valid until {@link Exchange#start} returns, unless retained
      */
     Exchange parseRequest(ClientConnection connection, ByteBuf frame);
+
+/** Returns whether a request may start now. Otherwise the connection asks again after a short delay. */
+default boolean isReady() { return true; }
 }

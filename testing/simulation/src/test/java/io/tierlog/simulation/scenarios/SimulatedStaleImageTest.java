@@ -1,5 +1,6 @@
 package io.tierlog.simulation.scenarios;
 
+import org.apache.kafka.common.protocol.Errors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.RequestException;
@@ -81,7 +82,25 @@ class SimulatedStaleImageTest extends SimulatedScenarioFixture {
         verifyHistory();
     }
 
-    private CompletableFuture<?> sendRequest(ControllerRequest<?> request) {
+    @RepeatedTest(SEED_COUNT / 4)
+void replacedLeaderReportsNoUndeletedOffsetAsOutOfRange() {
+    cluster.getControllers().setDeletionDelay(Duration.ofHours(1));
+    startCluster();
+    cluster.awaitLeaderCall(partitionId, service -> service.deleteRecords(partitionId, -1, 2, 5000, null));
+    assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    cluster.getControllers().getNodes().forEach(node -> network.partition(leader.getNode(), node));
+
+    simulation.await(sendRequest(new ControllerRequest.UndeleteTopic(partitionId.topicId(), "events")));
+
+    assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    verifyHistory();
+}
+
+private Errors fetchFirstOffset(SimulatedBroker broker) {
+    return simulation.await(startFetch(broker.getBrokerId(), "client", 0, Duration.ofSeconds(1), 1)).getFirst().error();
+}
+
+private CompletableFuture<?> sendRequest(ControllerRequest<?> request) {
         return firstFollower.findReadyBroker().getControllerClient().sendRequest(request);
     }
 }

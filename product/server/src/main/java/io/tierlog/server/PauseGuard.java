@@ -1,0 +1,75 @@
+package io.tierlog.server;
+
+import io.netty.buffer.ByteBuf;
+import io.tierlog.server.network.ClientConnection;
+import io.tierlog.common.io.Clock;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.time.Duration;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.server.network.Exchange;
+import io.tierlog.server.network.RequestProcessor;
+/**
+ * Delays the requests of an event loop that has not run for long enough to get its broker fenced. The controller does not
+ * wait for a fenced broker, so the loop's image may lack acknowledged changes until a read barrier succeeds. Owned by that loop.
+ */
+final class PauseGuard implements RequestProcessor {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    /** Below the controller's timeout of 1 s minus the heartbeat interval. */
+    private static final long MIN_PAUSE_NANOS = Duration.ofMillis(700).toNanos();
+
+    /** Without an answer in this time the requests start anyway, because the controllers may have no quorum. */
+    private static final long BARRIER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final RequestProcessor dispatcher;
+    private final ControllerClient controller;
+    private final EventLoop loop;
+    private final Clock clock;
+    private long lastRunNanos;
+    private long pauseEndNanos;
+    private boolean awaitsBarrier;
+
+    PauseGuard(RequestProcessor dispatcher, ControllerClient controller, EventLoop loop, Clock clock) {
+        this.dispatcher = dispatcher;
+        this.controller = controller;
+        this.loop = loop;
+        this.clock = clock;
+        this.lastRunNanos = clock.getMonotonicNanos();
+        loop.execute(this::handleTick);
+    }
+
+    @Override
+    public Exchange parseRequest(ClientConnection connection, ByteBuf frame) {
+        return dispatcher.parseRequest(connection, frame);
+    }
+
+    @Override
+    public boolean isReady() {
+        detectPause();
+        return !awaitsBarrier || lastRunNanos - pauseEndNanos >= BARRIER_TIMEOUT_NANOS;
+    }
+
+    private void handleTick() {
+        detectPause();
+        loop.schedule(TICK_INTERVAL, this::handleTick);
+    }
+
+    private void detectPause() {
+        long nowNanos = clock.getMonotonicNanos();
+        if (nowNanos - lastRunNanos >= MIN_PAUSE_NANOS) {
+            awaitsBarrier = true;
+            pauseEndNanos = nowNanos;
+            loop.handleCompletion(
+                    controller.sendRequest(new ControllerRequest.ReadBarrier()),
+                    _ -> {
+                        // A later pause has its own barrier.
+                        if (pauseEndNanos == nowNanos) {
+                            awaitsBarrier = false;
+                        }
+                    },
+                    _ -> {});
+        }
+        lastRunNanos = nowNanos;
+    }
+}
