@@ -104,7 +104,8 @@ final class ImageBuilder {
                 firstTrackedProducerId = nextProducerId;
                 setTopic(getTopic(topicId).withVisibility(name, purgeTimeMs));
             }
-            case MetadataRecord.PreviousRetentionChanged changed ->
+            case MetadataRecord.ExpirySuspended(UUID topicId, long timeMs) -> setTopic(getTopic(topicId).withMinExpiryTimeMs(timeMs));
+case MetadataRecord.PreviousRetentionChanged changed ->
                 setTopic(getTopic(changed.topicId()).withPreviousRetention(changed.retention()));
             case MetadataRecord.HiddenRangesChanged changed ->
                 changeRemoteLog(

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param compaction null until the first compaction
  * @param hiddenRanges the records directly below {@code logStartOffset} that an undelete can make visible, in offset order
  * @param damagedRanges the offsets whose object or page the latest check found missing or corrupt; see {@link DamagedRanges}
+ * @param undeletedEndOffset the highest {@code logStartOffset} that an undelete has lowered, or 0
  */
 public record RemoteLog(
         long logStartOffset,
@@ -41,7 +42,7 @@ public record RemoteLog(
         @AddedField List<HiddenRange> hiddenRanges,
         @AddedField @Nullable CompactionState compaction,
         @AddedField long holeEndOffset,
-        @AddedField List<OffsetRange> damagedRanges) {
+        @AddedField List<OffsetRange> damagedRanges, @AddedField long undeletedEndOffset) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 
@@ -73,7 +74,7 @@ public record RemoteLog(
                 List.of(),
                 null,
                 0,
-                List.of());
+                List.of(), 0);
     }
 
     /** Returns the chain of a new partition, whose leader may assign the offsets below {@code reservedEndOffset}. */
@@ -92,7 +93,7 @@ public record RemoteLog(
                 List.of(),
                 null,
                 0,
-                List.of());
+                List.of(), 0);
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */

@@ -30,6 +30,7 @@ final class RemoteLogBuilder {
     private long supersededOffset;
     private long reservedEndOffset;
     private long holeEndOffset;
+private long undeletedEndOffset;
     private List<HiddenRange> hiddenRanges;
     private long retainedStartOffset;
     private @Nullable CompactionState compaction;
@@ -48,6 +49,7 @@ final class RemoteLogBuilder {
         supersededOffset = log.supersededOffset();
         reservedEndOffset = log.reservedEndOffset();
         hiddenRanges = log.hiddenRanges();
+undeletedEndOffset = log.undeletedEndOffset();
         retainedStartOffset = log.getRetainedStartOffset();
         compaction = log.compaction();
         holeEndOffset = log.holeEndOffset();
@@ -69,7 +71,7 @@ final class RemoteLogBuilder {
                 hiddenRanges,
                 compaction,
                 holeEndOffset,
-                removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset));
+                removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset), undeletedEndOffset);
     }
 
     void recordCheck(OffsetRange offsets, boolean isDamaged) {
@@ -145,7 +147,8 @@ final class RemoteLogBuilder {
                 ranges.isEmpty() ? newStartOffset : ranges.getFirst().startOffset();
         removeEntriesBelow(newRetainedOffset, Reason.EXPIRED);
         retainedStartOffset = newRetainedOffset;
-        logStartOffset = newStartOffset;
+        if (newStartOffset < logStartOffset) { undeletedEndOffset = Math.max(undeletedEndOffset, logStartOffset); }
+logStartOffset = newStartOffset;
         hiddenRanges = ranges;
     }
 

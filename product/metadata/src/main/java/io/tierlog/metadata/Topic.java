@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param name a {@link DeletedTopicName} while the topic is deleted
  * @param purgeTimeMs the cluster time from which the deleted topic may be removed, or {@link #NOT_DELETED}
  * @param previousRetention null unless a lowered retention can be undone
+ * @param minExpiryTimeMs the cluster time until which an undelete of the topic has suspended {@code retention.ms}, or 0
  */
 public record Topic(
         UUID topicId,
@@ -20,7 +21,7 @@ public record Topic(
         List<Partition> partitions,
         @AddedField long purgeTimeMs,
         @AddedField @Nullable PreviousRetention previousRetention,
-        @AddedField List<Hold> holds) {
+        @AddedField List<Hold> holds, @AddedField long minExpiryTimeMs) {
     public static final long NOT_DELETED = 0;
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
@@ -34,30 +35,39 @@ public record Topic(
 
     /** Creates a topic without a pending deletion and without holds. */
     public Topic(UUID topicId, String name, TopicConfig config, List<Partition> partitions) {
-        this(topicId, name, config, partitions, NOT_DELETED, null, List.of());
+        this(topicId, name, config, partitions, NOT_DELETED, null, List.of(), 0);
     }
 
     public Topic withPartitions(List<Partition> newPartitions) {
-        return new Topic(topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds);
+        return new Topic(topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs);
     }
 
     Topic withSettings(String newName, TopicConfig newConfig) {
-        return new Topic(topicId, newName, newConfig, partitions, purgeTimeMs, previousRetention, holds);
+        return new Topic(topicId, newName, newConfig, partitions, purgeTimeMs, previousRetention, holds, getMinExpiryTimeMs(newConfig));
     }
 
     Topic withVisibility(String newName, long newPurgeTimeMs) {
-        return new Topic(topicId, newName, config, partitions, newPurgeTimeMs, previousRetention, holds);
+        return new Topic(topicId, newName, config, partitions, newPurgeTimeMs, previousRetention, holds, minExpiryTimeMs);
     }
 
     Topic withPreviousRetention(@Nullable PreviousRetention retention) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, retention, holds);
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, retention, holds, minExpiryTimeMs);
     }
 
     Topic withHolds(List<Hold> newHolds) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds);
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds, minExpiryTimeMs);
     }
 
-    public boolean isDeleted() {
+    Topic withMinExpiryTimeMs(long timeMs) {
+return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs);
+}
+
+/** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered retention applies at once. */
+public long getMinExpiryTimeMs(TopicConfig newConfig) {
+return RetentionLimits.fromConfig(newConfig).isLowerThan(RetentionLimits.fromConfig(config)) ? 0 : minExpiryTimeMs;
+}
+
+public boolean isDeleted() {
         return purgeTimeMs != NOT_DELETED;
     }
 

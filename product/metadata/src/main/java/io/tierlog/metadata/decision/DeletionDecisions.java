@@ -142,6 +142,7 @@ final class DeletionDecisions {
             }
             entry.requireFreeTopicName(name);
             entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topicId, name, Topic.NOT_DELETED));
+suspendExpiry(topic);
         }
         if (!config.equals(topic.config())) {
             entry.addRecord(new MetadataRecord.TopicChanged(
@@ -218,7 +219,14 @@ final class DeletionDecisions {
         }
     }
 
-    private void purgeDueRanges(Topic topic, int partitionIndex, long nowMs) {
+    /** Nobody could read or hold the records of {@code deletedTopic}, so they do not expire for as long as it was deleted. */
+private void suspendExpiry(Topic deletedTopic) {
+long deletedDurationMs = Math.max(0, computePurgeTimeMs() - deletedTopic.purgeTimeMs());
+entry.addRecord(new MetadataRecord.ExpirySuspended(deletedTopic.topicId(),
+  Math.max(entry.getCurrentTimeMs(), deletedTopic.minExpiryTimeMs()) + deletedDurationMs));
+}
+
+private void purgeDueRanges(Topic topic, int partitionIndex, long nowMs) {
         RemoteLog log = topic.partitions().get(partitionIndex).remoteLog();
         long holdOffset = topic.findHoldOffset(partitionIndex);
         List<HiddenRange> ranges = new ArrayList<>(log.hiddenRanges());

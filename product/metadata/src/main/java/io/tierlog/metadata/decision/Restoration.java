@@ -116,7 +116,7 @@ public final class Restoration {
                         log.hiddenRanges(),
                         log.compaction(),
                         log.holeEndOffset(),
-                        log.damagedRanges()));
+                        log.damagedRanges(), log.undeletedEndOffset()));
     }
 
     /**

@@ -76,7 +76,7 @@ final class RetentionScan {
     }
 
     private void scanPage(PageReference page) {
-        nextExpiryTimeMs = RemoteRetention.computeExpiryTimeMs(page.firstCommitTimeMs(), config.retentionMs());
+        nextExpiryTimeMs = computeExpiryTimeMs(page.firstCommitTimeMs());
         boolean exceedsSize =
                 config.retentionBytes() >= 0 && remainingBytes - page.expiredBytes() > config.retentionBytes();
         if (!exceedsSize && nextExpiryTimeMs > replica.getImage().clusterTimeMs()) {
@@ -98,7 +98,7 @@ final class RetentionScan {
             if (!skipExpired(entry.endOffset(), entry.sizeBytes(), entry.commitTimeMs())) {
                 nextExpiryTimeMs = entry.endOffset() > holdOffset
                         ? Long.MAX_VALUE
-                        : RemoteRetention.computeExpiryTimeMs(entry.commitTimeMs(), config.retentionMs());
+                        : computeExpiryTimeMs(entry.commitTimeMs());
                 return;
             }
         }
@@ -110,7 +110,7 @@ final class RetentionScan {
             return false;
         }
         boolean expired = endOffset <= logStartOffset
-                || RemoteRetention.computeExpiryTimeMs(commitTimeMs, config.retentionMs())
+                || computeExpiryTimeMs(commitTimeMs)
                         <= replica.getImage().clusterTimeMs()
                 || (config.retentionBytes() >= 0 && remainingBytes - sizeBytes >= config.retentionBytes());
         if (expired) {
@@ -135,4 +135,8 @@ final class RetentionScan {
         }
         return sizeBytes;
     }
+
+private long computeExpiryTimeMs(long commitTimeMs) {
+return Math.max(RemoteRetention.computeExpiryTimeMs(commitTimeMs, config.retentionMs()), replica.getTopic().getMinExpiryTimeMs(config));
+}
 }

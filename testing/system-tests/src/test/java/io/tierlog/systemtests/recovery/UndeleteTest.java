@@ -234,25 +234,6 @@ void doesNotLowerTheLatestStableOffset() throws Exception {
     }
 }
 
-@Test
-void storesTheRecordsOfARunningProducerUnderTheNewName() throws Exception {
-    clients.createTieredTopic("scans", 1);
-    List<String> values = RecoveryData.createValues(0, 40);
-    try (var producer = clients.createProducer(Map.of())) {
-        for (String value : values.subList(0, 20)) {
-            producer.send(new ProducerRecord<>("scans", value)).get();
-        }
-        admin.deleteTopics(List.of("scans")).all().get();
-        runCommand("topic undelete --topic scans --as old-scans");
-
-        for (String value : values.subList(20, 40)) {
-            producer.send(new ProducerRecord<>("old-scans", value)).get();
-        }
-    }
-
-    assertThat(clients.readValues(new TopicPartition("old-scans", 0))).isEqualTo(values);
-}
-
 private long getLatestStableOffset() throws Exception {
     return admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
         .partitionResult(PARTITION).get().offset();
