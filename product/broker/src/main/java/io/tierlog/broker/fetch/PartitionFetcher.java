@@ -44,7 +44,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     private int watcherIndex;
     private long reportedHighWatermark = Long.MIN_VALUE;
     private long reportedLogStartOffset;
-    /** Proves, once complete, that this leader was current after the consumer requested an offset above its log. */
+    /** Proves, once complete, that this leader was current after the consumer requested an offset outside its log. */
     private @Nullable CompletableFuture<Void> confirmation;
 
     /** The result of a cold read at the position, on the heap, if it reached the read limit without a record. */
@@ -156,8 +156,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
             return true;
         }
-        if (position.fetchOffset() < current.getRemoteLog().logStartOffset()) {
-            return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+        if (position.fetchOffset() < current.getRemoteLog().logStartOffset()) { return evaluateOffsetBelowLog(current, result);
         }
         if (leadership != null
                 && position.lastFetchedEpoch() >= 0
@@ -180,7 +179,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             current.checkNotIsolated();
         }
         if (offset > current.getRecords().getEndOffset()) {
-            return evaluateOffsetAboveLog(current, result);
+            return proveOutOfRange(current, result);
         }
         int preferredReplicaId =
                 leadership != null && hasRack ? findPreferredReplica(current, options.clientRack()) : -1;
@@ -330,8 +329,18 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         return records;
     }
 
-    /** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
-    private boolean evaluateOffsetAboveLog(ServedPartition current, ShardFetchResult result) {
+    /** A removed offset is out of range for good. A hidden one may have been undeleted since this replica left the ISR. */
+private boolean evaluateOffsetBelowLog(ServedPartition current, ShardFetchResult result) {
+if (position.fetchOffset() >= current.getRemoteLog().getRetainedStartOffset()) {
+current.checkNotIsolated();
+Leadership leadership = current.getLeadership();
+if (leadership != null && leadership.hasMinimumIsr()) { return proveOutOfRange(current, result); }
+}
+return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+}
+
+/** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
+    private boolean proveOutOfRange(ServedPartition current, ShardFetchResult result) {
         Leadership leadership = current.getLeadership();
         if (confirmation != null && confirmation.isDone()) {
             boolean proven = !confirmation.isCompletedExceptionally()

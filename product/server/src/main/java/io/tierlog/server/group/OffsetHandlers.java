@@ -179,8 +179,8 @@ public final class OffsetHandlers {
                 refusedTopics.add(result);
             }
         }
-        return coordinator
-                .deleteOffsets(request.data().groupId(), allowedTopics)
+        // The client may know a new topic or partition before this broker does.
+return metadata.refreshImage().thenCompose(_ -> coordinator.deleteOffsets(request.data().groupId(), allowedTopics))
                 .thenApplyAsync(
                         results -> {
                             OffsetDeleteResponseData response = new OffsetDeleteResponseData();

@@ -86,7 +86,8 @@ class SimulatedStaleImageTest extends SimulatedScenarioFixture {
 void replacedLeaderReportsNoUndeletedOffsetAsOutOfRange() {
     cluster.getControllers().setDeletionDelay(Duration.ofHours(1));
     startCluster();
-    cluster.awaitLeaderCall(partitionId, service -> service.deleteRecords(partitionId, -1, 2, 5000, null));
+    history.allowDeletionBelow(2);
+cluster.awaitLeaderCall(partitionId, service -> service.deleteRecords(partitionId, -1, 2, 5000, null));
     assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     cluster.getControllers().getNodes().forEach(node -> network.partition(leader.getNode(), node));
 
