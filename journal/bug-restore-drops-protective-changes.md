@@ -8,8 +8,10 @@
 
 **Fix.** The broker applies all changes of a request and then waits for the snapshots (`DurableChanges`), so stock admin clients get the same guarantee. If that fails, the answer says that the change is in force but not
 durable. The request decides whether to wait, not the difference that it made: a repeated request changes nothing and must still wait. Waiting in the controller was rejected, because the broker
-sends a user's two credentials one after the other, and an error for the first would have left the second. A restore also adopts a longer retention from the brokers' disks.
+sends a user's two credentials one after the other, and an error for the first would have left the second. 
 
-**Tests.** `ProtectiveChangeTest.appliesButDoesNotAcknowledgeChangesDuringAStoreOutage` and `SurvivingCopiesTest.restoreAdoptsALongerRetentionButNoShorterOne` fail without the fix.
+Adopting a longer retention from the brokers' disks was built and undone: an independent tester (a model) showed that a late broker then reverted settings that had been changed since the restore.
 
-**Cost.** These requests wait for two snapshots, and report an error during a store outage. A revocation with that answer is still lost in a restore.
+**Tests.** `ProtectiveChangeTest.appliesButDoesNotAcknowledgeChangesDuringAStoreOutage` fails without the fix.
+
+**Cost.** These requests wait for two snapshots, and report an error during a store outage. A change with that answer is still lost in a restore.

@@ -2,7 +2,6 @@ package io.tierlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.UUID;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.membership.GroupConfig;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -235,7 +235,8 @@ class ConsumerProtocolTest {
 
         var response = broker.await(broker.commitOffset(GROUP_ID, other.memberId, other.epoch, 0, 10));
         assertThat(broker.await(broker.fetchOffset(GROUP_ID))).isEqualTo(50);
-        assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isEqualTo(Errors.STALE_MEMBER_EPOCH.code());
+        assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+                .isEqualTo(Errors.STALE_MEMBER_EPOCH.code());
 
         owner.leaveGroup();
         broker.await(broker.commitOffset(GROUP_ID, other.memberId, other.epoch, 0, 60));
@@ -251,11 +252,15 @@ class ConsumerProtocolTest {
         original.leaveGroup();
 
         Member successor = new Member("instance");
-        var response = broker.await(successor.sendHeartbeat(successor.createRequest().setSubscribedTopicNames(List.of())));
-        assertThat(response.assignment().topicPartitions()).noneMatch(topic -> topic.partitions().size() == 6);
+        var response =
+                broker.await(successor.sendHeartbeat(successor.createRequest().setSubscribedTopicNames(List.of())));
+        assertThat(response.assignment().topicPartitions())
+                .noneMatch(topic -> topic.partitions().size() == 6);
         successor.epoch = response.memberEpoch();
         reconcileMembers(List.of(successor));
-        assertThat(successor.owned).hasSize(3).allMatch(partitionId -> partitionId.topicId().equals(depotId));
+        assertThat(successor.owned)
+                .hasSize(3)
+                .allMatch(partitionId -> partitionId.topicId().equals(depotId));
     }
 
     @Test

@@ -26,7 +26,9 @@ class CoordinatorMemoryTest {
     @Test
     void acceptsIdWithSurrogatePairAtPrefixLimit() {
         String id = "x".repeat(254) + Character.toString(0x1F600).repeat(300);
-        assertThat(broker.await(joinClassicGroup("dispatch", "x" + id + id.substring(254), id)).errorCode()).isZero();
+        assertThat(broker.await(joinClassicGroup("dispatch", "x" + id + id.substring(254), id))
+                        .errorCode())
+                .isZero();
         assertThat(broker.await(broker.coordinator.handleConsumerHeartbeat(
                                 new RequestOrigin(id, "/host", (short) 0, _ -> true),
                                 createJoin("billing").setMemberId("")))
@@ -50,7 +52,9 @@ class CoordinatorMemoryTest {
         var members = broker.await(broker.coordinator.describeGroup("dispatch")).members();
         assertThat(members.size()).isGreaterThan(100);
         assertThat(members.stream()
-                        .mapToLong(member -> 2L * (member.clientId().length() + member.memberId().length()))
+                        .mapToLong(member -> 2L
+                                * (member.clientId().length()
+                                        + member.memberId().length()))
                         .sum())
                 .isLessThan(MAX_STATE_BYTES);
     }
@@ -63,14 +67,24 @@ class CoordinatorMemoryTest {
         broker.setTopic(FakeBroker.TOPIC, 1000);
         List<ConsumerGroupHeartbeatResponseData> responses = IntStream.range(0, 40)
                 .mapToObj(index -> exchangeHeartbeat(
-                        broker, createJoin("group-" + index).setMemberEpoch(joins.get(index).memberEpoch())))
+                        broker,
+                        createJoin("group-" + index)
+                                .setMemberEpoch(joins.get(index).memberEpoch())))
                 .toList();
-        assertThat(responses.getFirst().assignment().topicPartitions().getFirst().partitions()).hasSize(1000);
+        assertThat(responses
+                        .getFirst()
+                        .assignment()
+                        .topicPartitions()
+                        .getFirst()
+                        .partitions())
+                .hasSize(1000);
         assertThat(responses.stream().skip(11).map(response -> Errors.forCode(response.errorCode())))
                 .containsOnly(Errors.GROUP_MAX_SIZE_REACHED);
         broker.failOver();
-        assertThat(broker.await(broker.coordinator.describeGroup("group-0")).members()).hasSize(1);
-        assertThat(broker.await(broker.coordinator.describeGroup("group-39")).members()).isEmpty();
+        assertThat(broker.await(broker.coordinator.describeGroup("group-0")).members())
+                .hasSize(1);
+        assertThat(broker.await(broker.coordinator.describeGroup("group-39")).members())
+                .isEmpty();
     }
 
     /** The members may not describe the topics, so only the matching names take memory. */
@@ -80,8 +94,9 @@ class CoordinatorMemoryTest {
         List<ConsumerGroupHeartbeatRequestData> requests = IntStream.range(0, 40)
                 .mapToObj(index -> createJoin("group-" + index).setSubscribedTopicRegex("depot.*"))
                 .toList();
-        requests.forEach(request -> request.setMemberEpoch(
-                broker.await(broker.coordinator.handleConsumerHeartbeat(origin, request)).memberEpoch()));
+        requests.forEach(request ->
+                request.setMemberEpoch(broker.await(broker.coordinator.handleConsumerHeartbeat(origin, request))
+                        .memberEpoch()));
         IntStream.range(0, 1000).forEach(index -> broker.setTopic("depot-" + index, 1));
         for (int round = 0; round < 2; round++) {
             requests.forEach(request -> broker.coordinator.handleConsumerHeartbeat(origin, request));
@@ -108,9 +123,12 @@ class CoordinatorMemoryTest {
     @Test
     void commitsForExistingGroupWhenEmptyGroupsFillBudget() {
         broker.setTopic(FakeBroker.TOPIC, 1000);
-        FakeProducer producer = new FakeProducer(broker, "writer").stageOffset("billing", 1).endTransaction(true);
+        FakeProducer producer =
+                new FakeProducer(broker, "writer").stageOffset("billing", 1).endTransaction(true);
         int groupCount = 0;
-        while (exchangeHeartbeat(broker, createJoin("unused-" + groupCount).setSubscribedTopicNames(List.of())).errorCode() == 0) {
+        while (exchangeHeartbeat(broker, createJoin("unused-" + groupCount).setSubscribedTopicNames(List.of()))
+                        .errorCode()
+                == 0) {
             exchangeHeartbeat(broker, createJoin("unused-" + groupCount++).setMemberEpoch(-1));
         }
 
@@ -138,14 +156,16 @@ class CoordinatorMemoryTest {
         broker.failOver();
         TransactionService transactions = broker.coordinator.getTransactions();
         broker.await(transactions.describeTransaction("sink-2700"));
-        assertThat(broker.awaitRefusal(transactions.describeTransaction("sink-0"))).isEqualTo(Errors.TRANSACTIONAL_ID_NOT_FOUND);
+        assertThat(broker.awaitRefusal(transactions.describeTransaction("sink-0")))
+                .isEqualTo(Errors.TRANSACTIONAL_ID_NOT_FOUND);
     }
 
     @Test
     void leavesCapacityForNewGroupsWhenReusedIdsReachTheirLimit() {
         int idCount = 0;
         FakeProducer first = createReusedProducer("first");
-        while (broker.await(FakeProducer.sendInit(broker, "writer-" + idCount).handle((_, failure) -> failure == null))) {
+        while (broker.await(
+                FakeProducer.sendInit(broker, "writer-" + idCount).handle((_, failure) -> failure == null))) {
             createReusedProducer("writer-" + idCount++);
         }
         broker.await(broker.commitOffset("new-group", 1));
@@ -182,14 +202,16 @@ class CoordinatorMemoryTest {
                 .setSubscribedTopicNames(List.of(FakeBroker.TOPIC));
     }
 
-    private static ConsumerGroupHeartbeatResponseData exchangeHeartbeat(FakeBroker target, ConsumerGroupHeartbeatRequestData request) {
+    private static ConsumerGroupHeartbeatResponseData exchangeHeartbeat(
+            FakeBroker target, ConsumerGroupHeartbeatRequestData request) {
         return target.await(target.coordinator
                 .handleConsumerHeartbeat(new RequestOrigin("client", "/host", (short) 1, _ -> true), request)
                 .exceptionally(failure -> new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(((RequestException) failure).getError().code())));
     }
 
-    private CompletableFuture<JoinGroupResponseData> joinClassicGroup(String groupId, String clientId, String instanceId) {
+    private CompletableFuture<JoinGroupResponseData> joinClassicGroup(
+            String groupId, String clientId, String instanceId) {
         var request = new JoinGroupRequestData()
                 .setGroupId(groupId)
                 .setGroupInstanceId(instanceId)

@@ -388,7 +388,8 @@ final class FakeBroker implements CoordinatorHost {
                 List.of(),
                 null,
                 0,
-                List.of(), 0);
+                List.of(),
+                0);
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = new MetadataImage(
                 image.clusterId(),

@@ -36,7 +36,8 @@ class TransactionEndTest {
     @ValueSource(booleans = {false, true})
     void fencesProducerAfterOperatorAbort(boolean usesKip890) {
         producer.stageOffset("billing", 1).usesKip890 = usesKip890;
-        PartitionId partitionId = OffsetsTopic.findPartition(broker.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME), "billing");
+        PartitionId partitionId =
+                OffsetsTopic.findPartition(broker.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME), "billing");
         broker.await(broker.sendRequest(new TransactionRequest.Resolve(
                 partitionId, partitionId, producer.identity, 0, TransactionRequest.Cause.OPERATOR_ABORT)));
         assertProducerIsFenced();
@@ -57,7 +58,8 @@ class TransactionEndTest {
     private void assertProducerIsFenced() {
         for (int round = 0; round < 2; round++) {
             assertThat(broker.awaitRefusal(producer.sendEnd(false))).isEqualTo(Errors.PRODUCER_FENCED);
-            assertThat(broker.awaitRefusal(producer.sendInit(producer.identity))).isEqualTo(Errors.PRODUCER_FENCED);
+            assertThat(broker.awaitRefusal(producer.sendInit(producer.identity)))
+                    .isEqualTo(Errors.PRODUCER_FENCED);
             broker.failOver();
         }
         new FakeProducer(broker, "writer").stageOffset("billing", 2).endTransaction(true);

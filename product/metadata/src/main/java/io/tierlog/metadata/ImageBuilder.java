@@ -104,8 +104,9 @@ final class ImageBuilder {
                 firstTrackedProducerId = nextProducerId;
                 setTopic(getTopic(topicId).withVisibility(name, purgeTimeMs));
             }
-            case MetadataRecord.ExpirySuspended(UUID topicId, long timeMs) -> setTopic(getTopic(topicId).withMinExpiryTimeMs(timeMs));
-case MetadataRecord.PreviousRetentionChanged changed ->
+            case MetadataRecord.ExpirySuspended(UUID topicId, long timeMs) ->
+                setTopic(getTopic(topicId).withMinExpiryTimeMs(timeMs));
+            case MetadataRecord.PreviousRetentionChanged changed ->
                 setTopic(getTopic(changed.topicId()).withPreviousRetention(changed.retention()));
             case MetadataRecord.HiddenRangesChanged changed ->
                 changeRemoteLog(

@@ -57,9 +57,9 @@ public sealed interface MetadataRecord {
     record TopicVisibilityChanged(UUID topicId, String name, long purgeTimeMs) implements MetadataRecord {}
 
     /** Sets {@link Topic#minExpiryTimeMs}. */
-record ExpirySuspended(UUID topicId, long minExpiryTimeMs) implements MetadataRecord {}
+    record ExpirySuspended(UUID topicId, long minExpiryTimeMs) implements MetadataRecord {}
 
-/** Sets {@link Topic#previousRetention}. */
+    /** Sets {@link Topic#previousRetention}. */
     record PreviousRetentionChanged(UUID topicId, @Nullable PreviousRetention retention) implements MetadataRecord {}
 
     /** Sets the log start offset and {@link RemoteLog#hiddenRanges}, and queues what lies wholly below both. */

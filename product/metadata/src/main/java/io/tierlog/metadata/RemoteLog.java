@@ -42,7 +42,8 @@ public record RemoteLog(
         @AddedField List<HiddenRange> hiddenRanges,
         @AddedField @Nullable CompactionState compaction,
         @AddedField long holeEndOffset,
-        @AddedField List<OffsetRange> damagedRanges, @AddedField long undeletedEndOffset) {
+        @AddedField List<OffsetRange> damagedRanges,
+        @AddedField long undeletedEndOffset) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 
@@ -74,7 +75,8 @@ public record RemoteLog(
                 List.of(),
                 null,
                 0,
-                List.of(), 0);
+                List.of(),
+                0);
     }
 
     /** Returns the chain of a new partition, whose leader may assign the offsets below {@code reservedEndOffset}. */
@@ -93,7 +95,8 @@ public record RemoteLog(
                 List.of(),
                 null,
                 0,
-                List.of(), 0);
+                List.of(),
+                0);
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */

@@ -30,7 +30,7 @@ final class RemoteLogBuilder {
     private long supersededOffset;
     private long reservedEndOffset;
     private long holeEndOffset;
-private long undeletedEndOffset;
+    private long undeletedEndOffset;
     private List<HiddenRange> hiddenRanges;
     private long retainedStartOffset;
     private @Nullable CompactionState compaction;
@@ -49,7 +49,7 @@ private long undeletedEndOffset;
         supersededOffset = log.supersededOffset();
         reservedEndOffset = log.reservedEndOffset();
         hiddenRanges = log.hiddenRanges();
-undeletedEndOffset = log.undeletedEndOffset();
+        undeletedEndOffset = log.undeletedEndOffset();
         retainedStartOffset = log.getRetainedStartOffset();
         compaction = log.compaction();
         holeEndOffset = log.holeEndOffset();
@@ -71,7 +71,8 @@ undeletedEndOffset = log.undeletedEndOffset();
                 hiddenRanges,
                 compaction,
                 holeEndOffset,
-                removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset), undeletedEndOffset);
+                removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset),
+                undeletedEndOffset);
     }
 
     void recordCheck(OffsetRange offsets, boolean isDamaged) {
@@ -147,8 +148,10 @@ undeletedEndOffset = log.undeletedEndOffset();
                 ranges.isEmpty() ? newStartOffset : ranges.getFirst().startOffset();
         removeEntriesBelow(newRetainedOffset, Reason.EXPIRED);
         retainedStartOffset = newRetainedOffset;
-        if (newStartOffset < logStartOffset) { undeletedEndOffset = Math.max(undeletedEndOffset, logStartOffset); }
-logStartOffset = newStartOffset;
+        if (newStartOffset < logStartOffset) {
+            undeletedEndOffset = Math.max(undeletedEndOffset, logStartOffset);
+        }
+        logStartOffset = newStartOffset;
         hiddenRanges = ranges;
     }
 

@@ -21,7 +21,8 @@ public record Topic(
         List<Partition> partitions,
         @AddedField long purgeTimeMs,
         @AddedField @Nullable PreviousRetention previousRetention,
-        @AddedField List<Hold> holds, @AddedField long minExpiryTimeMs) {
+        @AddedField List<Hold> holds,
+        @AddedField long minExpiryTimeMs) {
     public static final long NOT_DELETED = 0;
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
@@ -43,11 +44,20 @@ public record Topic(
     }
 
     Topic withSettings(String newName, TopicConfig newConfig) {
-        return new Topic(topicId, newName, newConfig, partitions, purgeTimeMs, previousRetention, holds, getMinExpiryTimeMs(newConfig));
+        return new Topic(
+                topicId,
+                newName,
+                newConfig,
+                partitions,
+                purgeTimeMs,
+                previousRetention,
+                holds,
+                getMinExpiryTimeMs(newConfig));
     }
 
     Topic withVisibility(String newName, long newPurgeTimeMs) {
-        return new Topic(topicId, newName, config, partitions, newPurgeTimeMs, previousRetention, holds, minExpiryTimeMs);
+        return new Topic(
+                topicId, newName, config, partitions, newPurgeTimeMs, previousRetention, holds, minExpiryTimeMs);
     }
 
     Topic withPreviousRetention(@Nullable PreviousRetention retention) {
@@ -59,15 +69,17 @@ public record Topic(
     }
 
     Topic withMinExpiryTimeMs(long timeMs) {
-return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs);
-}
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs);
+    }
 
-/** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered retention applies at once. */
-public long getMinExpiryTimeMs(TopicConfig newConfig) {
-return RetentionLimits.fromConfig(newConfig).isLowerThan(RetentionLimits.fromConfig(config)) ? 0 : minExpiryTimeMs;
-}
+    /** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered retention applies at once. */
+    public long getMinExpiryTimeMs(TopicConfig newConfig) {
+        return RetentionLimits.fromConfig(newConfig).isLowerThan(RetentionLimits.fromConfig(config))
+                ? 0
+                : minExpiryTimeMs;
+    }
 
-public boolean isDeleted() {
+    public boolean isDeleted() {
         return purgeTimeMs != NOT_DELETED;
     }
 

@@ -133,10 +133,12 @@ final class KafkaServer {
                 new BatchAppender(logService::appendBatch, config.shardCount(), environment.fatalErrorHandler()),
                 queues);
         RequestProcessor redirection = new ClientRedirection(
-                        dispatcher,
-                        (session, apiKeyId) -> ClientRedirection.shouldLeaveBroker(
-                                broker.getHealth(), environment.random(), session, apiKeyId), loop);
-return new KafkaListener.Shard(loop, new PauseGuard(redirection, broker.getControllerClient(), loop, environment.clock()));
+                dispatcher,
+                (session, apiKeyId) -> ClientRedirection.shouldLeaveBroker(
+                        broker.getHealth(), environment.random(), session, apiKeyId),
+                loop);
+        return new KafkaListener.Shard(
+                loop, new PauseGuard(redirection, broker.getControllerClient(), loop, environment.clock()));
     }
 
     private ApiTable createApiTable(ShardMetadata metadata, LogService logService) {

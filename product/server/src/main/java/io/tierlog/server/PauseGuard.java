@@ -1,14 +1,15 @@
 package io.tierlog.server;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.server.network.ClientConnection;
 import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import java.time.Duration;
-import io.tierlog.common.io.EventLoop;
+import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.RequestProcessor;
+import java.time.Duration;
+
 /**
  * Delays the requests of an event loop that has not run for long enough to get its broker fenced. The controller does not
  * wait for a fenced broker, so the loop's image may lack acknowledged changes until a read barrier succeeds. Owned by that loop.

@@ -85,8 +85,9 @@ public final class OffsetQueries {
 
         if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
             // Before an undelete, the answer was at least the log start offset.
-long minOffset = Math.min(remoteLog.undeletedEndOffset(), records.getEndOffset());
-request.completeRequest( new ListedOffset(Math.max(limitOffset, minOffset), -1, partition.getState().leaderEpoch()));
+            long minOffset = Math.min(remoteLog.undeletedEndOffset(), records.getEndOffset());
+            request.completeRequest(new ListedOffset(
+                    Math.max(limitOffset, minOffset), -1, partition.getState().leaderEpoch()));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             request.completeRequest(describeOffset(partition, earliestOffset));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {

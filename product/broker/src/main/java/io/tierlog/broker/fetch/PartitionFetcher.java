@@ -156,7 +156,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
             return true;
         }
-        if (position.fetchOffset() < current.getRemoteLog().logStartOffset()) { return evaluateOffsetBelowLog(current, result);
+        if (position.fetchOffset() < current.getRemoteLog().logStartOffset()) {
+            return evaluateOffsetBelowLog(current, result);
         }
         if (leadership != null
                 && position.lastFetchedEpoch() >= 0
@@ -330,16 +331,18 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     }
 
     /** A removed offset is out of range for good. A hidden one may have been undeleted since this replica left the ISR. */
-private boolean evaluateOffsetBelowLog(ServedPartition current, ShardFetchResult result) {
-if (position.fetchOffset() >= current.getRemoteLog().getRetainedStartOffset()) {
-current.checkNotIsolated();
-Leadership leadership = current.getLeadership();
-if (leadership != null && leadership.hasMinimumIsr()) { return proveOutOfRange(current, result); }
-}
-return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
-}
+    private boolean evaluateOffsetBelowLog(ServedPartition current, ShardFetchResult result) {
+        if (position.fetchOffset() >= current.getRemoteLog().getRetainedStartOffset()) {
+            current.checkNotIsolated();
+            Leadership leadership = current.getLeadership();
+            if (leadership != null && leadership.hasMinimumIsr()) {
+                return proveOutOfRange(current, result);
+            }
+        }
+        return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+    }
 
-/** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
+    /** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
     private boolean proveOutOfRange(ServedPartition current, ShardFetchResult result) {
         Leadership leadership = current.getLeadership();
         if (confirmation != null && confirmation.isDone()) {

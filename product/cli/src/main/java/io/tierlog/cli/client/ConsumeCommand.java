@@ -147,7 +147,9 @@ public final class ConsumeCommand extends ClientCommand {
                     searchEnds.put(partition, record.offset());
                 }
             }
-            checkProgress(lastProgressNanos, searchEnds.keySet());
+            if (!follow) {
+                checkProgress(lastProgressNanos, searchEnds.keySet());
+            }
         }
         consumer.resume(offsets.keySet());
     }

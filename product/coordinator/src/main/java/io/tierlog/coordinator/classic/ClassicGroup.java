@@ -252,7 +252,8 @@ public final class ClassicGroup implements Membership {
     }
 
     /** Returns the protocols of a valid request, without duplicates. {@code existing} is the member that joins again. */
-    private List<Protocol> validateJoin(RequestOrigin origin, JoinGroupRequestData request, @Nullable ClassicMember existing) {
+    private List<Protocol> validateJoin(
+            RequestOrigin origin, JoinGroupRequestData request, @Nullable ClassicMember existing) {
 
         if (request.sessionTimeoutMs() < config.minSessionTimeout().toMillis()
                 || request.sessionTimeoutMs() > config.maxSessionTimeout().toMillis()) {
@@ -284,8 +285,13 @@ public final class ClassicGroup implements Membership {
         budget.checkCapacity(
                 groupId,
                 StateBudget.Growth.MEMBERS,
-                sizeBytes + MemberIds.estimateIdentityBytes(origin.createIdentity(request.memberId(), request.groupInstanceId()))
- - (existing == null ? 0 : ClassicMember.estimateBytes(existing.protocols) + MemberIds.estimateIdentityBytes(existing.identity)),
+                sizeBytes
+                        + MemberIds.estimateIdentityBytes(
+                                origin.createIdentity(request.memberId(), request.groupInstanceId()))
+                        - (existing == null
+                                ? 0
+                                : ClassicMember.estimateBytes(existing.protocols)
+                                        + MemberIds.estimateIdentityBytes(existing.identity)),
                 Errors.GROUP_MAX_SIZE_REACHED);
         return protocols;
     }
@@ -340,8 +346,7 @@ public final class ClassicGroup implements Membership {
         String memberId = request.memberId().isEmpty()
                 ? memberIds.generateMemberId(Objects.requireNonNullElse(instanceId, origin.clientId()))
                 : request.memberId();
-        return members.addMember(
-                origin.createIdentity(memberId, instanceId), this::expireMember);
+        return members.addMember(origin.createIdentity(memberId, instanceId), this::expireMember);
     }
 
     private void updateMember(ClassicMember member, JoinGroupRequestData request, List<Protocol> protocols) {

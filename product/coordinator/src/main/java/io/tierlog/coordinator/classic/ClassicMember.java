@@ -1,10 +1,10 @@
 package io.tierlog.coordinator.classic;
 
-import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -51,8 +51,9 @@ final class ClassicMember {
     static long estimateBytes(List<Protocol> protocols) {
         return OVERHEAD_BYTES
                 + protocols.stream()
-                        .mapToLong(protocol ->
-                                PROTOCOL_OVERHEAD_BYTES + StateBudget.estimateStringBytes(protocol.name()) + protocol.metadata().length)
+                        .mapToLong(protocol -> PROTOCOL_OVERHEAD_BYTES
+                                + StateBudget.estimateStringBytes(protocol.name())
+                                + protocol.metadata().length)
                         .sum();
     }
 

@@ -71,7 +71,8 @@ final class ClassicMembers {
     ClassicMember addMember(MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
         ClassicMember member = new ClassicMember(deadlines, MemberIds.truncateClientId(identity), expiryHandler);
         index.addMember(member);
-        budget.addMemberBytes(ClassicMember.estimateBytes(member.protocols) + MemberIds.estimateIdentityBytes(member.identity));
+        budget.addMemberBytes(
+                ClassicMember.estimateBytes(member.protocols) + MemberIds.estimateIdentityBytes(member.identity));
         return member;
     }
 
@@ -79,7 +80,8 @@ final class ClassicMembers {
         index.removeMember(member);
         setProtocols(member, List.of());
         setAssignment(member, ClassicMember.NO_BYTES);
-        budget.addMemberBytes(-ClassicMember.estimateBytes(member.protocols) - MemberIds.estimateIdentityBytes(member.identity));
+        budget.addMemberBytes(
+                -ClassicMember.estimateBytes(member.protocols) - MemberIds.estimateIdentityBytes(member.identity));
         member.session.cancel();
     }
 

@@ -1,6 +1,5 @@
 package io.tierlog.coordinator.consumer;
 
-import java.util.TreeSet;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -84,7 +84,8 @@ public final class ConsumerGroup implements Membership {
         this.imageSupplier = imageSupplier;
         this.recordWriter = recordWriter;
         this.groupId = groupId;
-        this.subscriptions = new SubscriptionIndex(budget, pattern -> new PatternResolver(pattern, worker, deadlines, budget, groupId));
+        this.subscriptions = new SubscriptionIndex(
+                budget, pattern -> new PatternResolver(pattern, worker, deadlines, budget, groupId));
         this.members = new MemberIndex<>(groupId, member -> member.identity);
         this.targets = new TargetAssignment(
                 config, budget, clock, imageSupplier, recordWriter, groupId, members, subscriptions, reconciler);
@@ -114,12 +115,15 @@ public final class ConsumerGroup implements Membership {
         } catch (RequestException refusal) {
             // The refusal is not thrown, because the state has changed.
             removeMemberAndRebalance(member, "the topics of its subscription exceed the memory for groups");
-            return new ConsumerGroupHeartbeatResponseData().setErrorCode(refusal.getError().code()).setErrorMessage(refusal.getMessage());
+            return new ConsumerGroupHeartbeatResponseData()
+                    .setErrorCode(refusal.getError().code())
+                    .setErrorMessage(refusal.getMessage());
         }
         if (joining) {
             if (targets.getGroupEpoch() > targets.getAssignmentEpoch()) {
                 // The target may be that of an earlier subscription.
-                member.target.removeIf(partitionId -> !member.subscriptionEntry.topicIds.contains(partitionId.topicId()));
+                member.target.removeIf(
+                        partitionId -> !member.subscriptionEntry.topicIds.contains(partitionId.topicId()));
             }
             reconciler.trimToTarget(member);
         }
@@ -204,8 +208,12 @@ public final class ConsumerGroup implements Membership {
     @Override
     public void resumeMembers() {
         if (!discardedMemberIds.isEmpty()) {
-            LOG.warn("Removing memberCount={} from groupId={}, because the stored members exceed the memory for groups", discardedMemberIds.size(), groupId);
-            discardedMemberIds.forEach(memberId -> recordWriter.accept(new GroupRecord.MemberRemoved(groupId, memberId)));
+            LOG.warn(
+                    "Removing memberCount={} from groupId={}, because the stored members exceed the memory for groups",
+                    discardedMemberIds.size(),
+                    groupId);
+            discardedMemberIds.forEach(
+                    memberId -> recordWriter.accept(new GroupRecord.MemberRemoved(groupId, memberId)));
             discardedMemberIds.clear();
             targets.raiseGroupEpoch();
         }
@@ -342,7 +350,8 @@ public final class ConsumerGroup implements Membership {
                             .formatted(request.instanceId(), predecessor.getMemberId()));
         }
         MemberIdentity identity = origin.createIdentity(
-                request.memberId().isEmpty() ? memberIds.generateMemberId(origin.clientId()) : request.memberId(), request.instanceId());
+                request.memberId().isEmpty() ? memberIds.generateMemberId(origin.clientId()) : request.memberId(),
+                request.instanceId());
         SubscriptionIndex.Entry entry = prepareSubscription(
                 Objects.requireNonNull(HeartbeatMessages.readSubscription(request, HeartbeatMessages.NO_SUBSCRIPTION)),
                 predecessor == null ? null : predecessor.subscriptionEntry,
@@ -385,7 +394,8 @@ public final class ConsumerGroup implements Membership {
             member.rebalanceTimeoutMs = request.rebalanceTimeoutMs();
             changed = true;
         }
-        String rackId = request.rackId() == null ? member.rackId : MemberIds.truncateId(request.rackId(), MAX_RACK_ID_LENGTH);
+        String rackId =
+                request.rackId() == null ? member.rackId : MemberIds.truncateId(request.rackId(), MAX_RACK_ID_LENGTH);
         if (!Objects.equals(rackId, member.rackId)) {
             member.rackId = rackId;
             changed = true;

@@ -1,14 +1,14 @@
 package io.tierlog.coordinator.consumer;
 
-import org.apache.kafka.common.protocol.Errors;
 import io.tierlog.common.RequestException;
-import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.metadata.MetadataImage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package io.tierlog.coordinator.consumer;
 
-import java.util.Objects;
-import org.apache.kafka.common.protocol.Errors;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.assignor.Assignor;
@@ -16,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,6 +23,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The epochs and the target assignment of one {@link ConsumerGroup}. A change of the members, their subscriptions or the

@@ -1,7 +1,7 @@
 package io.tierlog.coordinator.membership;
 
-import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
@@ -32,7 +32,11 @@ public final class MemberIds {
 
     /** Returns the identity that a group retains. The client id only describes a member. */
     public static MemberIdentity truncateClientId(MemberIdentity identity) {
-        return new MemberIdentity(identity.memberId(), identity.instanceId(), truncateId(identity.clientId(), GroupConfig.MAX_ID_LENGTH), identity.clientHost());
+        return new MemberIdentity(
+                identity.memberId(),
+                identity.instanceId(),
+                truncateId(identity.clientId(), GroupConfig.MAX_ID_LENGTH),
+                identity.clientHost());
     }
 
     /** Returns the heap of the characters that a group retains of {@code identity}. */

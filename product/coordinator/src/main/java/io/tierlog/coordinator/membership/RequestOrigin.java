@@ -1,8 +1,8 @@
 package io.tierlog.coordinator.membership;
 
-import org.jspecify.annotations.Nullable;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The sender of a request, the version of the request, and the names of the topics that the sender may describe. */
 public record RequestOrigin(String clientId, String clientHost, short version, Predicate<String> topicFilter) {

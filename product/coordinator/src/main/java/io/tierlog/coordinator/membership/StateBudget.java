@@ -112,7 +112,8 @@ public final class StateBudget {
     }
 
     public boolean hasCapacity(Growth growth, long deltaBytes) {
-        return deltaBytes <= Math.max(0, getFreeBytes(growth)) && (parent == null || parent.hasCapacity(growth, deltaBytes));
+        return deltaBytes <= Math.max(0, getFreeBytes(growth))
+                && (parent == null || parent.hasCapacity(growth, deltaBytes));
     }
 
     /** Throws {@code error} unless this budget and its parent have {@code deltaBytes} left for {@code growth}. */
@@ -122,7 +123,13 @@ public final class StateBudget {
             throw new RequestException(
                     error,
                     "The coordinator of id=%s is full: offsetBytes=%d, memberBytes=%d, transactionalIdBytes=%d, openTransactionBytes=%d, maxBytes=%d; delete unused groups"
-                            .formatted(groupId, offsetBytes.get(), memberBytes.get(), transactionalIdBytes.get(), openTransactionBytes.get(), maxBytes));
+                            .formatted(
+                                    groupId,
+                                    offsetBytes.get(),
+                                    memberBytes.get(),
+                                    transactionalIdBytes.get(),
+                                    openTransactionBytes.get(),
+                                    maxBytes));
         }
         if (parent != null) {
             parent.checkCapacity(groupId, growth, deltaBytes, error);
@@ -138,9 +145,12 @@ public final class StateBudget {
             case EMPTY_GROUP -> maxBytes * EMPTY_GROUP_FRACTION - longLivedBytes;
             case FURTHER_OFFSETS -> maxBytes * FURTHER_OFFSETS_FRACTION - longLivedBytes;
             case MEMBERS -> Math.max(unusedBytes, maxBytes * RESERVED_MEMBER_FRACTION - memberBytes.get());
-            case TRANSACTIONAL_ID -> Math.min(getFreeBytes(Growth.FIRST_OFFSETS), maxBytes * TRANSACTIONAL_ID_FRACTION - idBytes);
-            case ADDITIONAL_TRANSACTIONAL_ID -> Math.min(getFreeBytes(Growth.FIRST_OFFSETS), maxBytes * ADDITIONAL_TRANSACTIONAL_ID_FRACTION - idBytes);
-            case OPEN_TRANSACTION -> Math.max(unusedBytes, maxBytes * RESERVED_TRANSACTION_FRACTION - openTransactionBytes.get());
+            case TRANSACTIONAL_ID ->
+                Math.min(getFreeBytes(Growth.FIRST_OFFSETS), maxBytes * TRANSACTIONAL_ID_FRACTION - idBytes);
+            case ADDITIONAL_TRANSACTIONAL_ID ->
+                Math.min(getFreeBytes(Growth.FIRST_OFFSETS), maxBytes * ADDITIONAL_TRANSACTIONAL_ID_FRACTION - idBytes);
+            case OPEN_TRANSACTION ->
+                Math.max(unusedBytes, maxBytes * RESERVED_TRANSACTION_FRACTION - openTransactionBytes.get());
         };
     }
 }

@@ -1,6 +1,5 @@
 package io.tierlog.coordinator.state;
 
-import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -9,6 +8,7 @@ import io.tierlog.coordinator.consumer.ConsumerGroup;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
 import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.metadata.MetadataImage;
@@ -88,7 +88,8 @@ public final class OffsetRequests {
                 } else if (metadata.length() > config.maxOffsetMetadataLength()) {
                     error = Errors.OFFSET_METADATA_TOO_LARGE;
                 } else if (membership instanceof ConsumerGroup members
-                        && members.isHeldByOtherMember(request, new PartitionId(topic.topicId(), partition.partitionIndex()))) {
+                        && members.isHeldByOtherMember(
+                                request, new PartitionId(topic.topicId(), partition.partitionIndex()))) {
                     error = producer == null ? Errors.STALE_MEMBER_EPOCH : Errors.ILLEGAL_GENERATION;
                 } else {
                     offsets.add(new CommittedOffset(

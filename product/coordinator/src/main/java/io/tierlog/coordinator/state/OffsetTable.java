@@ -1,8 +1,8 @@
 package io.tierlog.coordinator.state;
 
-import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
+import io.tierlog.coordinator.membership.StateBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,7 +1,5 @@
 package io.tierlog.coordinator.transaction;
 
-import java.time.Duration;
-import java.util.OptionalLong;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
@@ -15,9 +13,11 @@ import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -308,7 +308,8 @@ public final class TransactionCoordinator {
         id.earlyCommitNanos = OptionalLong.of(firstNanos);
         if (clock.getMonotonicNanos() - firstNanos < EARLY_COMMIT_TIMEOUT_NANOS) {
             throw new RequestException(
-                    Errors.CONCURRENT_TRANSACTIONS, "The transaction of transactionalId=%s has no write yet".formatted(id.name));
+                    Errors.CONCURRENT_TRANSACTIONS,
+                    "The transaction of transactionalId=%s has no write yet".formatted(id.name));
         }
     }
 

@@ -1,21 +1,21 @@
 package io.tierlog.coordinator.transaction;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.time.Duration;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.membership.StateBudget;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +115,8 @@ public final class TransactionTable {
     void reserveCapacity(TransactionalId newId, long clusterTimeMs, Predicate<TransactionalId> isIdle) {
         long sizeBytes = newId.estimateIdleBytes();
         long freedBytes = 0;
-        while (freedBytes < 2 * sizeBytes && !budget.hasCapacity(StateBudget.Growth.ADDITIONAL_TRANSACTIONAL_ID, sizeBytes)) {
+        while (freedBytes < 2 * sizeBytes
+                && !budget.hasCapacity(StateBudget.Growth.ADDITIONAL_TRANSACTIONAL_ID, sizeBytes)) {
             Optional<TransactionalId> oldest = singleUseIds.size() > Math.max(MIN_SINGLE_USE_COUNT, entries.size() / 4)
                     ? singleUseIds.stream().filter(isIdle).findFirst()
                     : Optional.empty();
@@ -132,7 +133,8 @@ public final class TransactionTable {
             freedBytes += oldest.get().estimateIdleBytes();
             expireId(oldest.get());
         }
-        budget.checkCapacity(newId.name, StateBudget.Growth.TRANSACTIONAL_ID, sizeBytes - freedBytes, Errors.POLICY_VIOLATION);
+        budget.checkCapacity(
+                newId.name, StateBudget.Growth.TRANSACTIONAL_ID, sizeBytes - freedBytes, Errors.POLICY_VIOLATION);
     }
 
     /** Adds {@code id} if it is new, and writes its complete state. */

@@ -1,6 +1,5 @@
 package io.tierlog.coordinator.transaction;
 
-import java.util.OptionalLong;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.participant.Outcome;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TransactionState;

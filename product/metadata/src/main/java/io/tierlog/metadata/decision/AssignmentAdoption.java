@@ -12,9 +12,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.RestoreState;
-import io.tierlog.metadata.RetentionLimits;
 import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.TopicPolicy;
 import io.tierlog.metadata.access.RestoredTopicName;
 import java.util.ArrayList;
@@ -132,7 +130,6 @@ final class AssignmentAdoption {
             entry.addRecord(
                     new MetadataRecord.TopicVisibilityChanged(topicId, claimName(assignment), Topic.NOT_DELETED));
         }
-        adoptLongerRetention(entry.requireTopic(topicId), assignment.config());
         List<Partition> knownPartitions = entry.requireTopic(topicId).partitions();
         List<PartitionState> addedStates = new ArrayList<>();
         for (int index = 0; index < assignment.partitions().size(); index++) {
@@ -152,15 +149,6 @@ final class AssignmentAdoption {
         }
         if (!addedStates.isEmpty()) {
             entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, addedStates));
-        }
-    }
-
-    /** The settings may have been in force, but not yet durable. Lower limits are not adopted, since that could not be undone. */
-    private void adoptLongerRetention(Topic topic, TopicConfig storedConfig) {
-        RetentionLimits knownLimits = RetentionLimits.fromConfig(topic.config());
-        RetentionLimits storedLimits = RetentionLimits.fromConfig(storedConfig);
-        if (knownLimits.isLowerThan(storedLimits) && !storedLimits.isLowerThan(knownLimits) && isUnused(topic)) {
-            entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), storedConfig));
         }
     }
 

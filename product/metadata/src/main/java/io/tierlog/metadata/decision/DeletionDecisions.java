@@ -142,7 +142,7 @@ final class DeletionDecisions {
             }
             entry.requireFreeTopicName(name);
             entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topicId, name, Topic.NOT_DELETED));
-suspendExpiry(topic);
+            suspendExpiry(topic);
         }
         if (!config.equals(topic.config())) {
             entry.addRecord(new MetadataRecord.TopicChanged(
@@ -220,13 +220,14 @@ suspendExpiry(topic);
     }
 
     /** Nobody could read or hold the records of {@code deletedTopic}, so they do not expire for as long as it was deleted. */
-private void suspendExpiry(Topic deletedTopic) {
-long deletedDurationMs = Math.max(0, computePurgeTimeMs() - deletedTopic.purgeTimeMs());
-entry.addRecord(new MetadataRecord.ExpirySuspended(deletedTopic.topicId(),
-  Math.max(entry.getCurrentTimeMs(), deletedTopic.minExpiryTimeMs()) + deletedDurationMs));
-}
+    private void suspendExpiry(Topic deletedTopic) {
+        long deletedDurationMs = Math.max(0, computePurgeTimeMs() - deletedTopic.purgeTimeMs());
+        entry.addRecord(new MetadataRecord.ExpirySuspended(
+                deletedTopic.topicId(),
+                Math.max(entry.getCurrentTimeMs(), deletedTopic.minExpiryTimeMs()) + deletedDurationMs));
+    }
 
-private void purgeDueRanges(Topic topic, int partitionIndex, long nowMs) {
+    private void purgeDueRanges(Topic topic, int partitionIndex, long nowMs) {
         RemoteLog log = topic.partitions().get(partitionIndex).remoteLog();
         long holdOffset = topic.findHoldOffset(partitionIndex);
         List<HiddenRange> ranges = new ArrayList<>(log.hiddenRanges());

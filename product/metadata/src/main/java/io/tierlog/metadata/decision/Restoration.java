@@ -116,7 +116,8 @@ public final class Restoration {
                         log.hiddenRanges(),
                         log.compaction(),
                         log.holeEndOffset(),
-                        log.damagedRanges(), log.undeletedEndOffset()));
+                        log.damagedRanges(),
+                        log.undeletedEndOffset()));
     }
 
     /**

@@ -31,8 +31,8 @@ final class RetentionCheck {
         Topic topic = entry.requireTopic(partitionId.topicId());
         TopicConfig config = topic.config();
         long nowMs = entry.getImage().clusterTimeMs();
-// No retention.ms allows the removal at a negative age.
-long ageMs = nowMs < topic.minExpiryTimeMs() ? -1 : nowMs - findLastCommitTimeMs(log, request);
+        // No retention.ms allows the removal at a negative age.
+        long ageMs = nowMs < topic.minExpiryTimeMs() ? -1 : nowMs - findLastCommitTimeMs(log, request);
         long retainedBytes = computeRetainedBytes(log, request);
         RetentionLimits limits = RetentionLimits.fromConfig(config);
         boolean expired = limits.allowsRemoval(ageMs, retainedBytes);

@@ -56,44 +56,44 @@ class PendingDeletionTest {
     }
 
     @Test
-void suspendsExpiryAfterAnUndeleteForAsLongAsTheTopicWasDeleted() {
-    undeleteTopicAfterItsRetention();
+    void suspendsExpiryAfterAnUndeleteForAsLongAsTheTopicWasDeleted() {
+        undeleteTopicAfterItsRetention();
 
-    advanceTime(59_000);
-    TestCluster.assertRefused(Errors.POLICY_VIOLATION, this::expireFirstSegment);
-    advanceTime(1000);
-    expireFirstSegment();
+        advanceTime(59_000);
+        TestCluster.assertRefused(Errors.POLICY_VIOLATION, this::expireFirstSegment);
+        advanceTime(1000);
+        expireFirstSegment();
 
-    assertThat(cluster.getRemoteLog(partition).getRetainedStartOffset()).isEqualTo(10);
-}
+        assertThat(cluster.getRemoteLog(partition).getRetainedStartOffset()).isEqualTo(10);
+    }
 
-@Test
-void appliesARetentionThatIsLoweredAfterAnUndeleteAtOnce() {
-    undeleteTopicAfterItsRetention();
+    @Test
+    void appliesARetentionThatIsLoweredAfterAnUndeleteAtOnce() {
+        undeleteTopicAfterItsRetention();
 
-    changeRetention(1000, -1);
-    expireFirstSegment();
+        changeRetention(1000, -1);
+        expireFirstSegment();
 
-    assertThat(cluster.getRemoteLog(partition).logStartOffset()).isEqualTo(10);
-}
+        assertThat(cluster.getRemoteLog(partition).logStartOffset()).isEqualTo(10);
+    }
 
-private void undeleteTopicAfterItsRetention() {
-    cluster.changeSetting(partition, "retention.ms", "5000");
-    cluster.uploadSegment(partition, 10);
-    sendRequest(new ControllerRequest.DeleteTopic(partition.topicId()));
-    advanceTime(60_000);
-    sendRequest(new ControllerRequest.UndeleteTopic(partition.topicId(), "events"));
-}
+    private void undeleteTopicAfterItsRetention() {
+        cluster.changeSetting(partition, "retention.ms", "5000");
+        cluster.uploadSegment(partition, 10);
+        sendRequest(new ControllerRequest.DeleteTopic(partition.topicId()));
+        advanceTime(60_000);
+        sendRequest(new ControllerRequest.UndeleteTopic(partition.topicId(), "events"));
+    }
 
-private void expireFirstSegment() {
-    sendRequest(new ControllerRequest.ExpireSegments(createAdvance(10), 0, 10, 0));
-}
+    private void expireFirstSegment() {
+        sendRequest(new ControllerRequest.ExpireSegments(createAdvance(10), 0, 10, 0));
+    }
 
-private void advanceTime(long durationMs) {
-    cluster.runOperation(entry -> entry.advanceClusterTime(cluster.image.clusterTimeMs() + durationMs));
-}
+    private void advanceTime(long durationMs) {
+        cluster.runOperation(entry -> entry.advanceClusterTime(cluster.image.clusterTimeMs() + durationMs));
+    }
 
-private ControllerRequest.AdvanceLogStart createAdvance(long offset) {
+    private ControllerRequest.AdvanceLogStart createAdvance(long offset) {
         return new ControllerRequest.AdvanceLogStart(
                 partition, cluster.getState(partition).leaderEpoch(), offset, -1);
     }

@@ -183,23 +183,6 @@ class SurvivingCopiesTest {
     }
 
     @Test
-    void restoreAdoptsALongerRetentionButNoShorterOne() {
-        cluster.changeSetting(partition, "retention.ms", "45000");
-        MetadataImage snapshot = cluster.image;
-        for (long retentionMs : List.of(1000L, 90_000L)) {
-            cluster.image = snapshot;
-            cluster.changeSetting(partition, "retention.ms", Long.toString(retentionMs));
-            AssignmentSnapshot stored = AssignmentSnapshot.fromImage(cluster.image);
-
-            restoreSnapshot(snapshot, Map.of());
-            cluster.runOperation(entry -> entry.adoptAssignments(stored));
-
-            assertThat(cluster.image.getTopic(partition.topicId()).config().retentionMs())
-                    .isEqualTo(Math.max(45_000, retentionMs));
-        }
-    }
-
-    @Test
     void lateBrokerDoesNotReviveAPurgedTopic() {
         MetadataImage snapshot = cluster.image;
         cluster.restartBrokers(3);

@@ -180,7 +180,8 @@ public final class OffsetHandlers {
             }
         }
         // The client may know a new topic or partition before this broker does.
-return metadata.refreshImage().thenCompose(_ -> coordinator.deleteOffsets(request.data().groupId(), allowedTopics))
+        return metadata.refreshImage()
+                .thenCompose(_ -> coordinator.deleteOffsets(request.data().groupId(), allowedTopics))
                 .thenApplyAsync(
                         results -> {
                             OffsetDeleteResponseData response = new OffsetDeleteResponseData();

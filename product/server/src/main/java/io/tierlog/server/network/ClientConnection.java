@@ -42,7 +42,7 @@ public final class ClientConnection {
 
     private static final int READINESS_INTERVAL_MS = 10;
 
-private final Channel channel;
+    private final Channel channel;
     private final InetSocketAddress remoteAddress;
     private final ListenerConfig.ConnectionLimits limits;
     private final FrameReader frames;
@@ -350,7 +350,9 @@ private final Channel channel;
     }
 
     private boolean canStartRequest() {
-if (!shard.getProcessor().isReady()) { throttleRequests(READINESS_INTERVAL_MS); }
+        if (!shard.getProcessor().isReady()) {
+            throttleRequests(READINESS_INTERVAL_MS);
+        }
         if (throttled || paced || migrationTarget != null || memory.getUnwrittenBytes() >= limits.maxUnwrittenBytes()) {
             return false;
         }

@@ -11,6 +11,8 @@ public interface RequestProcessor {
      */
     Exchange parseRequest(ClientConnection connection, ByteBuf frame);
 
-/** Returns whether a request may start now. Otherwise the connection asks again after a short delay. */
-default boolean isReady() { return true; }
+    /** Returns whether a request may start now. Otherwise the connection asks again after a short delay. */
+    default boolean isReady() {
+        return true;
+    }
 }

@@ -96,9 +96,8 @@ final class RetentionScan {
     private void scanEntries(List<RemoteSegment> entries) {
         for (RemoteSegment entry : entries) {
             if (!skipExpired(entry.endOffset(), entry.sizeBytes(), entry.commitTimeMs())) {
-                nextExpiryTimeMs = entry.endOffset() > holdOffset
-                        ? Long.MAX_VALUE
-                        : computeExpiryTimeMs(entry.commitTimeMs());
+                nextExpiryTimeMs =
+                        entry.endOffset() > holdOffset ? Long.MAX_VALUE : computeExpiryTimeMs(entry.commitTimeMs());
                 return;
             }
         }
@@ -110,8 +109,7 @@ final class RetentionScan {
             return false;
         }
         boolean expired = endOffset <= logStartOffset
-                || computeExpiryTimeMs(commitTimeMs)
-                        <= replica.getImage().clusterTimeMs()
+                || computeExpiryTimeMs(commitTimeMs) <= replica.getImage().clusterTimeMs()
                 || (config.retentionBytes() >= 0 && remainingBytes - sizeBytes >= config.retentionBytes());
         if (expired) {
             logStartOffset = Math.max(logStartOffset, endOffset);
@@ -136,7 +134,9 @@ final class RetentionScan {
         return sizeBytes;
     }
 
-private long computeExpiryTimeMs(long commitTimeMs) {
-return Math.max(RemoteRetention.computeExpiryTimeMs(commitTimeMs, config.retentionMs()), replica.getTopic().getMinExpiryTimeMs(config));
-}
+    private long computeExpiryTimeMs(long commitTimeMs) {
+        return Math.max(
+                RemoteRetention.computeExpiryTimeMs(commitTimeMs, config.retentionMs()),
+                replica.getTopic().getMinExpiryTimeMs(config));
+    }
 }

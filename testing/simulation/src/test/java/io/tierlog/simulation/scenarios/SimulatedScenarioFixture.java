@@ -166,11 +166,12 @@ abstract class SimulatedScenarioFixture {
 
     CompletableFuture<List<ReadSession.PartitionRead>> startFetch(
             String clientKey, long offset, Duration maxWait, int maxBytes) {
-return startFetch(getState().leaderId(), clientKey, offset, maxWait, maxBytes);
-}
+        return startFetch(getState().leaderId(), clientKey, offset, maxWait, maxBytes);
+    }
 
-CompletableFuture<List<ReadSession.PartitionRead>> startFetch(int brokerId, String clientKey, long offset, Duration maxWait, int maxBytes) {
-return cluster.connectToBroker(brokerId)
+    CompletableFuture<List<ReadSession.PartitionRead>> startFetch(
+            int brokerId, String clientKey, long offset, Duration maxWait, int maxBytes) {
+        return cluster.connectToBroker(brokerId)
                 .callBroker(
                         service -> {
                             CompletableFuture<List<ReadSession.PartitionRead>> reads = new CompletableFuture<>();

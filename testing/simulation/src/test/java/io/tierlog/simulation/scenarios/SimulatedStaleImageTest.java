@@ -1,6 +1,5 @@
 package io.tierlog.simulation.scenarios;
 
-import org.apache.kafka.common.protocol.Errors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.RequestException;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -83,25 +83,28 @@ class SimulatedStaleImageTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(SEED_COUNT / 4)
-void replacedLeaderReportsNoUndeletedOffsetAsOutOfRange() {
-    cluster.getControllers().setDeletionDelay(Duration.ofHours(1));
-    startCluster();
-    history.allowDeletionBelow(2);
-cluster.awaitLeaderCall(partitionId, service -> service.deleteRecords(partitionId, -1, 2, 5000, null));
-    assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-    cluster.getControllers().getNodes().forEach(node -> network.partition(leader.getNode(), node));
+    void replacedLeaderReportsNoUndeletedOffsetAsOutOfRange() {
+        cluster.getControllers().setDeletionDelay(Duration.ofHours(1));
+        startCluster();
+        history.allowDeletionBelow(2);
+        cluster.awaitLeaderCall(partitionId, service -> service.deleteRecords(partitionId, -1, 2, 5000, null));
+        assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        cluster.getControllers().getNodes().forEach(node -> network.partition(leader.getNode(), node));
 
-    simulation.await(sendRequest(new ControllerRequest.UndeleteTopic(partitionId.topicId(), "events")));
+        simulation.await(sendRequest(new ControllerRequest.UndeleteTopic(partitionId.topicId(), "events")));
 
-    assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
-    verifyHistory();
-}
+        assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        verifyHistory();
+    }
 
-private Errors fetchFirstOffset(SimulatedBroker broker) {
-    return simulation.await(startFetch(broker.getBrokerId(), "client", 0, Duration.ofSeconds(1), 1)).getFirst().error();
-}
+    private Errors fetchFirstOffset(SimulatedBroker broker) {
+        return simulation
+                .await(startFetch(broker.getBrokerId(), "client", 0, Duration.ofSeconds(1), 1))
+                .getFirst()
+                .error();
+    }
 
-private CompletableFuture<?> sendRequest(ControllerRequest<?> request) {
+    private CompletableFuture<?> sendRequest(ControllerRequest<?> request) {
         return firstFollower.findReadyBroker().getControllerClient().sendRequest(request);
     }
 }

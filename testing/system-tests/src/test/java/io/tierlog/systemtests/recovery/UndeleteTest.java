@@ -1,8 +1,5 @@
 package io.tierlog.systemtests.recovery;
 
-import java.time.Instant;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import static io.tierlog.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,18 +16,21 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -198,48 +198,56 @@ class UndeleteTest {
     }
 
     @Test
-void startsAHoldByTimeAtTheFirstHiddenRecordOfThatTime() throws Exception {
-    Instant holdTime = Instant.parse("2020-01-01T00:00:00Z");
-    clients.createTieredTopic("scans", 2);
-    try (var producer = clients.createProducer(Map.of())) {
-        for (int index = 0; index < 2; index++) {
-            for (int differenceMs : List.of(-2, -1, 0, -3, 1)) {
-                producer.send(new ProducerRecord<>("scans", index, holdTime.toEpochMilli() + differenceMs, null, "value")).get();
+    void startsAHoldByTimeAtTheFirstHiddenRecordOfThatTime() throws Exception {
+        Instant holdTime = Instant.parse("2020-01-01T00:00:00Z");
+        clients.createTieredTopic("scans", 2);
+        try (var producer = clients.createProducer(Map.of())) {
+            for (int index = 0; index < 2; index++) {
+                for (int differenceMs : List.of(-2, -1, 0, -3, 1)) {
+                    producer.send(new ProducerRecord<>(
+                                    "scans", index, holdTime.toEpochMilli() + differenceMs, null, "value"))
+                            .get();
+                }
+                if (index == 0) {
+                    clients.flushAndEvict("scans");
+                }
+                admin.deleteRecords(Map.of(new TopicPartition("scans", index), RecordsToDelete.beforeOffset(3)))
+                        .all()
+                        .get();
             }
-            if (index == 0) {
-                clients.flushAndEvict("scans");
-            }
-            admin.deleteRecords(Map.of(new TopicPartition("scans", index), RecordsToDelete.beforeOffset(3))).all().get();
+        }
+
+        runCommand("hold create --topic scans --name case-17 --from " + holdTime);
+
+        assertThat(runCommand("hold list --json")).contains("[2,2]");
+        assertThat(runFailingCommand("topic purge --topic scans")).contains("case-17");
+    }
+
+    @Test
+    void doesNotLowerTheLatestStableOffset() throws Exception {
+        try (var producer =
+                clients.createProducer(Map.of("transactional.id", "open", "transaction.timeout.ms", 600_000))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(TOPIC, "open")).get();
+            deleteRecords(1001);
+            assertThat(getLatestStableOffset()).isEqualTo(1001);
+
+            runCommand("topic undelete --topic events");
+
+            assertThat(getLatestStableOffset()).isEqualTo(1001);
         }
     }
 
-    runCommand("hold create --topic scans --name case-17 --from " + holdTime);
-
-    assertThat(runCommand("hold list --json")).contains("[2,2]");
-    assertThat(runFailingCommand("topic purge --topic scans")).contains("case-17");
-}
-
-@Test
-void doesNotLowerTheLatestStableOffset() throws Exception {
-    try (var producer = clients.createProducer(Map.of("transactional.id", "open", "transaction.timeout.ms", 600_000))) {
-        producer.initTransactions();
-        producer.beginTransaction();
-        producer.send(new ProducerRecord<>(TOPIC, "open")).get();
-        deleteRecords(1001);
-        assertThat(getLatestStableOffset()).isEqualTo(1001);
-
-        runCommand("topic undelete --topic events");
-
-        assertThat(getLatestStableOffset()).isEqualTo(1001);
+    private long getLatestStableOffset() throws Exception {
+        return admin.listOffsets(
+                        Map.of(PARTITION, OffsetSpec.latest()), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                .partitionResult(PARTITION)
+                .get()
+                .offset();
     }
-}
 
-private long getLatestStableOffset() throws Exception {
-    return admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-        .partitionResult(PARTITION).get().offset();
-}
-
-private long getEarliestOffset() throws Exception {
+    private long getEarliestOffset() throws Exception {
         return clients.getOffset(PARTITION, OffsetSpec.earliest());
     }
 
