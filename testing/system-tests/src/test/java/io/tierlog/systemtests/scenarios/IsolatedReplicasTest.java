@@ -1,5 +1,7 @@
 package io.tierlog.systemtests.scenarios;
 
+import java.util.concurrent.ExecutionException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,7 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Recovers a partition whose replicas still accept writes, cut off from the controllers. */
+/** Recovers a partition whose replicas still run, cut off from the controllers. */
 class IsolatedReplicasTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
@@ -29,7 +31,7 @@ class IsolatedReplicasTest {
     final TestCluster cluster = new TestCluster().setBrokerCount(3).setControllerCount(1);
 
     @Test
-    void needsAFurtherConfirmationAndExportsTheSkippedRecords() throws Exception {
+    void needsAFurtherConfirmationAndAcknowledgesNothingInTheGap() throws Exception {
         TestClients clients = cluster.start();
         NodeName[] isolatedBrokers = {NodeName.nameBroker(1), NodeName.nameBroker(2)};
         LossyRelay relay =
@@ -45,7 +47,7 @@ class IsolatedReplicasTest {
 
         try (var isolatedClients = new TestClients(
                         cluster.getLayout().getAddress(isolatedBrokers[0]).toString());
-                var producer = isolatedClients.createProducer(Map.of())) {
+                var producer = isolatedClients.createProducer(Map.of("delivery.timeout.ms", 30_000, "request.timeout.ms", 10_000))) {
             producer.send(new ProducerRecord<>(PARTITION.topic(), "before")).get();
             Conditions.waitUntil(
                     "a tail object has the record",
@@ -72,24 +74,13 @@ class IsolatedReplicasTest {
             assertThat(connectedClients.describePartition(PARTITION).gaps()).isEmpty();
             recoverPartition(address, "--without-brokers=1,2").requireSuccess();
 
-            assertThat(producer.send(new ProducerRecord<>(PARTITION.topic(), "after"))
-                            .get()
-                            .offset())
-                    .isEqualTo(2);
+            // Broker 3 has told the isolated brokers that their metadata is outdated.
+            assertThatThrownBy(producer.send(new ProducerRecord<>(PARTITION.topic(), "after"))::get)
+                    .isInstanceOf(ExecutionException.class);
         }
         relay.setRefusing(false);
 
-        // The recovery has replayed "before" from a tail object, and its seal kept "after" out of the bucket.
-        Conditions.waitUntil(
-                "the export has the skipped records",
-                () -> cluster.runCommand("partition", "export", "--topic", PARTITION.topic(), "--partition=0")
-                        .stdout()
-                        .equals("after\n"));
-        JsonNode records = cluster.runCommand(
-                        "partition", "export", "--topic", PARTITION.topic(), "--partition=0", "--json")
-                .requireSuccess()
-                .parseJson();
-        assertThat(records.findValuesAsText("offset")).containsExactly("2");
+        // The recovery has replayed "before" from a tail object.
         assertThat(connectedClients.produceValues(PARTITION, List.of("resumed")).getFirst())
                 .isGreaterThan(2);
         assertThat(connectedClients.readValues(PARTITION)).containsExactly("uploaded", "before", "resumed");
