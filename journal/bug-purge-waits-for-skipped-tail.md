@@ -17,3 +17,6 @@ copy of the successors' records on a disk, and failed before the fix.
 **What remains.** A stream that overlaps a hole below a surviving segment is still kept until that gap expires, and purges wait for it.
 
 The tester's script stops at the new refusal, so it was rerun with a second command that has `--skip-unreadable`; the purge and `verify` then exit with 0.
+
+**Partly undone, so the bug is open.** An independent tester (a model) of the fixes corrupted GET responses during `--skip-unreadable`. Five intact objects then counted as copied, and were deleted.
+That loss is worse than a waiting purge, so the streams stay until the gap expires. The copies for `partition export` remain.

@@ -22,9 +22,4 @@ public record TailRecovery(
                 ? null
                 : new OffsetRange(unreadableOffset, gap.startOffset());
     }
-
-    /** Returns whether {@code gap} has been moved to an unreadable tail object. */
-    public boolean hasSkippedRecords() {
-        return skipsUnreadable && unreadableOffset != null && unreadableOffset == gap.startOffset();
-    }
 }

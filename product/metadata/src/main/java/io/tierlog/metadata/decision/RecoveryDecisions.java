@@ -178,10 +178,6 @@ final class RecoveryDecisions {
         TailRecovery recovery = partition.state().recovery();
         long remoteEndOffset = partition.remoteLog().endOffset();
         if (recovery != null && remoteEndOffset >= recovery.gap().startOffset()) {
-            if (recovery.hasSkippedRecords()
-                    && DetachedSegments.findEndOffset(partition.remoteLog()) == remoteEndOffset) {
-                new TailDecisions(entry).releaseExtents(partitionId);
-            }
             continueRecovery(partitionId, recovery.brokerId(), recovery.gap().endOffset());
         }
     }

@@ -7,7 +7,6 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
-import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.TailStream.Status;
@@ -102,20 +101,6 @@ public final class TailDecisions {
                 .filter(stream -> stream.status() == Status.OPEN)
                 .forEach(stream -> changeStatus(stream, Status.RETIRED));
         return tail.nextStreamId();
-    }
-
-    /** Lets the sealed streams be deleted despite the partition's next gap, whose readable records a broker has retained. */
-    void releaseExtents(PartitionId partitionId) {
-        RemoteLog log = entry.requirePartition(partitionId).remoteLog();
-        for (TailStream stream : entry.getImage().tail().streams().values()) {
-            List<TailExtent> extents = stream.extents().stream()
-                    .filter(extent -> !extent.partitionId().equals(partitionId) || extent.overlapsLostRange(log))
-                    .toList();
-            if (extents.size() < stream.extents().size()) {
-                entry.addRecord(new MetadataRecord.TailStreamChanged(
-                        stream.withSeal(stream.endSequence(), extents, stream.statusTimeMs())));
-            }
-        }
     }
 
     TailStream registerStream(ControllerRequest.RegisterTailStream request) {

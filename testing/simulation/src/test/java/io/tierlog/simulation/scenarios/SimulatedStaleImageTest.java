@@ -3,6 +3,7 @@ package io.tierlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
@@ -22,7 +23,8 @@ class SimulatedStaleImageTest extends SimulatedScenarioFixture {
         startCluster();
         for (ControllerRequest<?> change : List.of(
                 new ControllerRequest.DeleteTopic(partitionId.topicId()),
-                new ControllerRequest.UndeleteTopic(partitionId.topicId(), "events"),
+                new ControllerRequest.UndeleteTopic(partitionId.topicId(), "events")
+                        .withRequester(new Requester("User:operator", "127.0.0.1")),
                 new ControllerRequest.AlterTopicSettings(
                         partitionId.topicId(),
                         new TreeMap<>(Map.of("max.message.bytes", "50000")),
@@ -91,7 +93,8 @@ class SimulatedStaleImageTest extends SimulatedScenarioFixture {
         assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
         cluster.getControllers().getNodes().forEach(node -> network.partition(leader.getNode(), node));
 
-        simulation.await(sendRequest(new ControllerRequest.UndeleteTopic(partitionId.topicId(), "events")));
+        simulation.await(sendRequest(new ControllerRequest.UndeleteTopic(partitionId.topicId(), "events")
+                .withRequester(new Requester("User:operator", "127.0.0.1"))));
 
         assertThat(fetchFirstOffset(leader)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         verifyHistory();

@@ -360,7 +360,8 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
                                 new ControllerRequest.RecoverPartition(partitionId, List.of(), false, true)));
         assertThat(getRemoteLog().gaps().getLast().startOffset()).isEqualTo(intactEndOffset);
         verifyHistory();
-        simulation.runUntil(() -> listTailKeys().isEmpty());
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(listTailKeys()).containsAll(keys);
         checker.getSurvivalCheck().addSkippedCopies(partitionId, successorOffsets);
         checker.getSurvivalCheck().checkRecovery();
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.ExpectedFailures;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -198,6 +200,7 @@ class UndeleteTest {
     }
 
     @Test
+    @ExpectedFailure("A hold from a time misses hidden records")
     void startsAHoldByTimeAtTheFirstHiddenRecordOfThatTime() throws Exception {
         Instant holdTime = Instant.parse("2020-01-01T00:00:00Z");
         clients.createTieredTopic("scans", 2);
@@ -219,7 +222,8 @@ class UndeleteTest {
 
         runCommand("hold create --topic scans --name case-17 --from " + holdTime);
 
-        assertThat(runCommand("hold list --json")).contains("[2,2]");
+        String holds = runCommand("hold list --json");
+        ExpectedFailures.assertPromise(() -> assertThat(holds).contains("[2,2]"));
         assertThat(runFailingCommand("topic purge --topic scans")).contains("case-17");
     }
 

@@ -1,10 +1,8 @@
 package io.tierlog.systemtests.scenarios;
 
-import java.util.concurrent.ExecutionException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
@@ -15,6 +13,7 @@ import io.tierlog.systemtests.harness.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -47,7 +46,8 @@ class IsolatedReplicasTest {
 
         try (var isolatedClients = new TestClients(
                         cluster.getLayout().getAddress(isolatedBrokers[0]).toString());
-                var producer = isolatedClients.createProducer(Map.of("delivery.timeout.ms", 30_000, "request.timeout.ms", 10_000))) {
+                var producer = isolatedClients.createProducer(
+                        Map.of("delivery.timeout.ms", 30_000, "request.timeout.ms", 10_000))) {
             producer.send(new ProducerRecord<>(PARTITION.topic(), "before")).get();
             Conditions.waitUntil(
                     "a tail object has the record",
