@@ -149,6 +149,18 @@ public record MetadataImage(
         return topic == null || topic.isDeleted() ? null : topic;
     }
 
+    /** Returns the id of the topic whose {@link Topic#getClientTopicId} is or was {@code clientTopicId}, or else the argument. */
+    public UUID resolveClientTopicId(UUID clientTopicId) {
+        var entry = topics.floorEntry(clientTopicId);
+        return entry != null && clientTopicId.compareTo(entry.getValue().getClientTopicId()) <= 0 ? entry.getKey() : clientTopicId;
+    }
+
+    /** Returns the visible topic with this {@link Topic#getClientTopicId}. */
+    public @Nullable Topic getTopicByClientId(UUID clientTopicId) {
+        Topic topic = getVisibleTopic(resolveClientTopicId(clientTopicId));
+        return topic != null && topic.getClientTopicId().equals(clientTopicId) ? topic : null;
+    }
+
     /** Like {@link #getTopic(String)}, but it also resolves a {@link DeletedTopicName}, for operators. */
     public @Nullable Topic getVisibleOrDeletedTopic(String name) {
         DeletedTopicName deletedName = DeletedTopicName.parseName(name);

@@ -59,6 +59,9 @@ public sealed interface MetadataRecord {
     /** Sets {@link Topic#minExpiryTimeMs}. */
     record ExpirySuspended(UUID topicId, long minExpiryTimeMs) implements MetadataRecord {}
 
+    /** Sets {@link Topic#rename}. */
+    record TopicRenamed(UUID topicId, TopicRename rename) implements MetadataRecord {}
+
     /** Sets {@link Topic#previousRetention}. */
     record PreviousRetentionChanged(UUID topicId, @Nullable PreviousRetention retention) implements MetadataRecord {}
 

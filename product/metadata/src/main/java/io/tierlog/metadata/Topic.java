@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param purgeTimeMs the cluster time from which the deleted topic may be removed, or {@link #NOT_DELETED}
  * @param previousRetention null unless a lowered retention can be undone
  * @param minExpiryTimeMs the cluster time until which an undelete of the topic has suspended {@code retention.ms}, or 0
+ * @param rename null unless the topic was undeleted under another name
  */
 public record Topic(
         UUID topicId,
@@ -22,7 +23,7 @@ public record Topic(
         @AddedField long purgeTimeMs,
         @AddedField @Nullable PreviousRetention previousRetention,
         @AddedField List<Hold> holds,
-        @AddedField long minExpiryTimeMs) {
+        @AddedField long minExpiryTimeMs, @AddedField @Nullable TopicRename rename) {
     public static final long NOT_DELETED = 0;
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
@@ -36,11 +37,11 @@ public record Topic(
 
     /** Creates a topic without a pending deletion and without holds. */
     public Topic(UUID topicId, String name, TopicConfig config, List<Partition> partitions) {
-        this(topicId, name, config, partitions, NOT_DELETED, null, List.of(), 0);
+        this(topicId, name, config, partitions, NOT_DELETED, null, List.of(), 0, null);
     }
 
     public Topic withPartitions(List<Partition> newPartitions) {
-        return new Topic(topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs);
+        return new Topic(topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, rename);
     }
 
     Topic withSettings(String newName, TopicConfig newConfig) {
@@ -52,24 +53,24 @@ public record Topic(
                 purgeTimeMs,
                 previousRetention,
                 holds,
-                getMinExpiryTimeMs(newConfig));
+                getMinExpiryTimeMs(newConfig), rename);
     }
 
     Topic withVisibility(String newName, long newPurgeTimeMs) {
         return new Topic(
-                topicId, newName, config, partitions, newPurgeTimeMs, previousRetention, holds, minExpiryTimeMs);
+                topicId, newName, config, partitions, newPurgeTimeMs, previousRetention, holds, minExpiryTimeMs, rename);
     }
 
     Topic withPreviousRetention(@Nullable PreviousRetention retention) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, retention, holds, minExpiryTimeMs);
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, retention, holds, minExpiryTimeMs, rename);
     }
 
     Topic withHolds(List<Hold> newHolds) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds, minExpiryTimeMs);
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds, minExpiryTimeMs, rename);
     }
 
     Topic withMinExpiryTimeMs(long timeMs) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs);
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs, rename);
     }
 
     /** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered retention applies at once. */
@@ -77,6 +78,19 @@ public record Topic(
         return RetentionLimits.fromConfig(newConfig).isLowerThan(RetentionLimits.fromConfig(config))
                 ? 0
                 : minExpiryTimeMs;
+    }
+
+    Topic withRename(TopicRename newRename) {
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, newRename);
+    }
+
+    public int getRenameCount() {
+        return rename == null ? 0 : rename.renameCount();
+    }
+
+    /** Returns the id in the Kafka protocol. Each rename increments it, because clients fail if one id has two names. */
+    public UUID getClientTopicId() {
+        return new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits() + getRenameCount());
     }
 
     public boolean isDeleted() {

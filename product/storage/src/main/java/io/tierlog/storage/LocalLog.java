@@ -70,8 +70,13 @@ public interface LocalLog {
      * @throws RequestException for a stale producer epoch, a sequence gap, or the retry of a committed batch whose offset is
      *     no longer known; a retriable one for the first attempt of a producer whose state may have been lost
      */
+    default @Nullable AppendedBatch checkSequence(ByteBuf batch) {
+        return checkSequence(batch, 0);
+    }
+
+    /** Like {@link #checkSequence(ByteBuf)}, but a producer whose last batch is below {@code renameOffset} counts as one with lost state. */
     @Nullable
-    AppendedBatch checkSequence(ByteBuf batch);
+    AppendedBatch checkSequence(ByteBuf batch, long renameOffset);
 
     /** Returns the id and epoch of up to {@code maxCount} producers that have state, the latest first. */
     List<Map.Entry<Long, Short>> listProducers(int maxCount);

@@ -1,5 +1,6 @@
 package io.tierlog.broker.write;
 
+import io.tierlog.metadata.TopicRename;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.routing.ShardLink;
@@ -38,6 +39,7 @@ public final class PartitionWriter {
     private final PartitionTransactions transactions;
     private final TailCursor tailCursor;
     private final RetryCheck retryCheck;
+    private final long renameOffset;
     private final RemoteAcknowledgements remoteAcknowledgements;
 
     private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
@@ -78,9 +80,24 @@ public final class PartitionWriter {
                     awaitAcknowledgement(operation);
                 });
         this.tailCursor = tailCursor;
+        this.renameOffset = findRenameOffset(partition);
         this.retryCheck = new RetryCheck(loop, partition, log, tiering, appendQueue.getComparisonWorker());
         this.remoteAcknowledgements = new RemoteAcknowledgements(partition, log, tailCursor);
         tailCursor.updateMetadata(partition.getRemoteLog(), isRemoteAckEnabled());
+    }
+
+    /** Returns the offset from which records were appended under the topic's current name. A rename ends the leader epoch. */
+    private static long findRenameOffset(ServedPartition partition) {
+        TopicRename rename = partition.getTopic().rename();
+        int index = partition.getPartitionId().index();
+        if (rename == null || index >= rename.firstLeaderEpochs().size()) {
+            return 0;
+        }
+        return partition.getRecords().getEpochs().stream()
+                .filter(start -> start.epoch() >= rename.firstLeaderEpochs().get(index))
+                .findFirst()
+                .orElseThrow()
+                .startOffset();
     }
 
     public PartitionTransactions getTransactions() {
@@ -106,7 +123,7 @@ public final class PartitionWriter {
         }
         AppendedBatch original;
         try {
-            original = isMarker ? null : log.checkSequence(batch);
+            original = isMarker ? null : log.checkSequence(batch, renameOffset);
         } catch (RequestException refusal) {
             if (refusal.getError() != Errors.DUPLICATE_SEQUENCE_NUMBER) {
                 throw refusal;

@@ -101,7 +101,7 @@ public final class ConsumerGroup implements Membership {
                     .setMemberEpoch(request.memberEpoch());
         }
         boolean joining = request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH;
-        Set<PartitionId> reportedPartitions = HeartbeatMessages.readOwnedPartitions(request);
+        Set<PartitionId> reportedPartitions = HeartbeatMessages.readOwnedPartitions(request, imageSupplier.get());
         ConsumerMember member =
                 joining ? joinGroup(origin, request) : requireCurrentMember(request, reportedPartitions);
         boolean changed = updateMember(member, request) || joining;
@@ -134,12 +134,12 @@ public final class ConsumerGroup implements Membership {
             writeMember(member);
         }
         // A member reports its partitions again after a failed heartbeat, whose response it may have missed.
-        boolean sendsAssignment = reconciled || reportedPartitions != null;
+        boolean sendsAssignment = member.detectRenamedTopics(imageSupplier.get()) || reconciled || reportedPartitions != null;
         return new ConsumerGroupHeartbeatResponseData()
                 .setMemberId(member.getMemberId())
                 .setMemberEpoch(member.epoch)
                 .setHeartbeatIntervalMs((int) config.heartbeatInterval().toMillis())
-                .setAssignment(sendsAssignment ? HeartbeatMessages.createAssignment(member.assigned.keySet()) : null);
+                .setAssignment(sendsAssignment ? HeartbeatMessages.createAssignment(member.assigned.keySet(), imageSupplier.get()) : null);
     }
 
     /** Removes a member for an administrator, who names a static one by its instance id alone, and returns the outcome. */

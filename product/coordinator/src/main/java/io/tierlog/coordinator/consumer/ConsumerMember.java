@@ -1,5 +1,9 @@
 package io.tierlog.coordinator.consumer;
 
+import java.util.UUID;
+import java.util.Map;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
@@ -42,6 +46,8 @@ final class ConsumerMember {
 
     /** The assigned partitions that no report of the member has included since it was given them. */
     final NavigableSet<PartitionId> unconfirmed = new TreeSet<>();
+
+    private @Nullable Map<String, UUID> checkedTopicIds;
 
     ConsumerMember(
             GroupConfig config,
@@ -118,5 +124,16 @@ final class ConsumerMember {
     private static void restorePartitions(NavigableMap<PartitionId, Integer> epochs, List<OwnedPartition> partitions) {
         epochs.clear();
         partitions.forEach(partition -> epochs.put(partition.partitionId(), partition.assignedEpoch()));
+    }
+
+    /** Returns whether an assigned topic may have been renamed since the last call, so that the member needs its new id. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
+    boolean detectRenamedTopics(MetadataImage image) {
+        boolean namesChanged = checkedTopicIds != image.topicIdsByName();
+        checkedTopicIds = image.topicIdsByName();
+        return namesChanged && assigned.keySet().stream().anyMatch(partitionId -> {
+            Topic topic = image.getTopic(partitionId.topicId());
+            return topic != null && topic.rename() != null;
+        });
     }
 }

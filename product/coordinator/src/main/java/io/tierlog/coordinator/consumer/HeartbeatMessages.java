@@ -1,5 +1,7 @@
 package io.tierlog.coordinator.consumer;
 
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
@@ -70,7 +72,7 @@ final class HeartbeatMessages {
     }
 
     /** Returns the partitions that the member owns, or null if they are unchanged. A joining member owns none. */
-    static @Nullable Set<PartitionId> readOwnedPartitions(ConsumerGroupHeartbeatRequestData request) {
+    static @Nullable Set<PartitionId> readOwnedPartitions(ConsumerGroupHeartbeatRequestData request, MetadataImage image) {
         if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
             return Set.of();
         }
@@ -79,19 +81,24 @@ final class HeartbeatMessages {
         }
         Set<PartitionId> partitionIds = new HashSet<>();
         for (ConsumerGroupHeartbeatRequestData.TopicPartitions topic : request.topicPartitions()) {
-            UUID topicId = TopicIds.convertFromKafkaId(topic.topicId());
+            UUID topicId = image.resolveClientTopicId(TopicIds.convertFromKafkaId(topic.topicId()));
             topic.partitions().forEach(index -> partitionIds.add(new PartitionId(topicId, index)));
         }
         return partitionIds;
     }
 
-    static ConsumerGroupHeartbeatResponseData.Assignment createAssignment(Collection<PartitionId> partitionIds) {
+    static ConsumerGroupHeartbeatResponseData.Assignment createAssignment(Collection<PartitionId> partitionIds, MetadataImage image) {
         return new ConsumerGroupHeartbeatResponseData.Assignment()
                 .setTopicPartitions(TopicIds.groupByTopic(partitionIds).entrySet().stream()
                         .map(entry -> new ConsumerGroupHeartbeatResponseData.TopicPartitions()
-                                .setTopicId(TopicIds.convertToKafkaId(entry.getKey()))
+                                .setTopicId(TopicIds.convertToKafkaId(getClientTopicId(image, entry.getKey())))
                                 .setPartitions(entry.getValue()))
                         .toList());
+    }
+
+    private static UUID getClientTopicId(MetadataImage image, UUID topicId) {
+        Topic topic = image.getTopic(topicId);
+        return topic == null ? topicId : topic.getClientTopicId();
     }
 
     private static void checkCondition(boolean condition, String message) {

@@ -64,7 +64,7 @@ final class MemberDescriptions {
                 assignment
                         .topicPartitions()
                         .add(new TopicPartitions()
-                                .setTopicId(TopicIds.convertToKafkaId(topicId))
+                                .setTopicId(TopicIds.convertToKafkaId(topic.getClientTopicId()))
                                 .setTopicName(topic.name())
                                 .setPartitions(indexes));
             }

@@ -219,7 +219,7 @@ public final class OffsetRequests {
     /** Returns the topic that a request names by id or, if {@code topicId} is zero, by name. */
     public static @Nullable Topic findTopic(MetadataImage image, Uuid topicId, String name) {
         return usesTopicId(topicId)
-                ? image.getVisibleTopic(TopicIds.convertFromKafkaId(topicId))
+                ? image.getTopicByClientId(TopicIds.convertFromKafkaId(topicId))
                 : image.getTopic(name);
     }
 
@@ -274,7 +274,7 @@ public final class OffsetRequests {
             Topic topic = image.getVisibleTopic(topicId);
             if (topic != null) {
                 topics.add(new OffsetFetchRequestTopics()
-                        .setTopicId(TopicIds.convertToKafkaId(topicId))
+                        .setTopicId(TopicIds.convertToKafkaId(topic.getClientTopicId()))
                         .setName(topic.name())
                         .setPartitionIndexes(indexes));
             }

@@ -127,8 +127,7 @@ final class AssignmentAdoption {
             }
         } else if (topic.isDeleted() && !isDeleted && isUnused(topic)) {
             // The topic was undeleted after the snapshot, and may have received records since.
-            entry.addRecord(
-                    new MetadataRecord.TopicVisibilityChanged(topicId, claimName(assignment), Topic.NOT_DELETED));
+            new DeletionDecisions(entry).restoreVisibility(topic, claimName(assignment));
         }
         List<Partition> knownPartitions = entry.requireTopic(topicId).partitions();
         List<PartitionState> addedStates = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.metadata.TopicRename;
+import io.tierlog.metadata.Partition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.DeletedTopicName;
@@ -53,6 +55,26 @@ final class DeletionDecisions {
                 topic.topicId(),
                 new DeletedTopicName(topic.getOriginalName(), topic.topicId()).formatName(),
                 Math.max(1, computePurgeTimeMs())));
+    }
+
+    /** Makes a deleted topic visible. Another {@code name} starts a leader epoch, which separates the producers' sequences. */
+    void restoreVisibility(Topic topic, String name) {
+        entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topic.topicId(), name, Topic.NOT_DELETED));
+        if (name.equals(topic.getOriginalName())) {
+            return;
+        }
+        List<Integer> firstLeaderEpochs = new ArrayList<>();
+        for (Partition partition : topic.partitions()) {
+            if (partition.state().hasWritableLeader()) {
+                PartitionId partitionId = new PartitionId(topic.topicId(), firstLeaderEpochs.size());
+                PartitionChange change = new PartitionChange(partitionId, partition);
+                change.electLeader(partition.state().leaderId());
+                entry.addRecord(new MetadataRecord.PartitionChanged(partitionId, change.buildNextState()));
+            }
+            firstLeaderEpochs.add(partition.state().leaderEpoch() + 1);
+        }
+        entry.addRecord(new MetadataRecord.TopicRenamed(
+                topic.topicId(), new TopicRename(topic.getRenameCount() + 1, List.copyOf(firstLeaderEpochs))));
     }
 
     /** Decides a DeleteRecords request, or the trim of an internal topic. The leader and the offset are validated. */
@@ -141,7 +163,7 @@ final class DeletionDecisions {
                         "The name %s is reserved for an internal topic".formatted(name));
             }
             entry.requireFreeTopicName(name);
-            entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topicId, name, Topic.NOT_DELETED));
+            restoreVisibility(topic, name);
             suspendExpiry(topic);
         }
         if (!config.equals(topic.config())) {

@@ -53,10 +53,10 @@ public final class ImageQueries {
         return topic != null ? topic : requireTopic(image, name);
     }
 
-    public static Topic requireTopic(MetadataImage image, UUID topicId) {
-        Topic topic = image.getVisibleTopic(topicId);
+    public static Topic requireTopic(MetadataImage image, UUID clientTopicId) {
+        Topic topic = image.getTopicByClientId(clientTopicId);
         if (topic == null) {
-            throw new RequestException(Errors.UNKNOWN_TOPIC_ID, "No topic has topicId=" + convertToKafkaId(topicId));
+            throw new RequestException(Errors.UNKNOWN_TOPIC_ID, "No topic has topicId=" + convertToKafkaId(clientTopicId));
         }
         return topic;
     }

@@ -92,7 +92,7 @@ public final class DescribeTopicPartitionsHandler implements ApiHandler<Describe
                         MetadataHandler.selectUnknownTopicError(name).code());
                 continue;
             }
-            result.setTopicId(ImageQueries.convertToKafkaId(topic.topicId()))
+            result.setTopicId(ImageQueries.convertToKafkaId(topic.getClientTopicId()))
                     .setIsInternal(topic.getPolicy().internal())
                     .setTopicAuthorizedOperations(AuthorizedOperations.describeTopic(permissions, name));
             for (int index = startIndex; index < topic.partitions().size(); index++, remainingCount--) {

@@ -146,7 +146,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequest> {
 
     public static @Nullable Topic findTopic(MetadataImage image, MetadataRequestTopic topic) {
         return isNamedById(topic)
-                ? image.getVisibleTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
+                ? image.getTopicByClientId(ImageQueries.convertFromKafkaId(topic.topicId()))
                 : image.getTopic(topic.name());
     }
 

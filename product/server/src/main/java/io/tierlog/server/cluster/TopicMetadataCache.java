@@ -87,7 +87,7 @@ final class TopicMetadataCache {
     private static byte[] encodeTopic(MetadataImage image, Topic topic, Encoding encoding) {
         MetadataResponseTopic result = new MetadataResponseTopic()
                 .setName(topic.name())
-                .setTopicId(ImageQueries.convertToKafkaId(topic.topicId()))
+                .setTopicId(ImageQueries.convertToKafkaId(topic.getClientTopicId()))
                 .setIsInternal(topic.getPolicy().internal())
                 .setTopicAuthorizedOperations(encoding.authorizedOperations());
         for (Partition partition : topic.partitions()) {

@@ -103,7 +103,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         if (context.connection().isClosed()) {
             return CompletableFuture.completedFuture(FetchHandler::createEmptyResponse);
         }
-        FetchSession session = openSession(context, request);
+        FetchSession session = openSession(context, request, image);
         FetchResponseBuilder builder = new FetchResponseBuilder(
                 context.getVersion(),
                 request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
@@ -149,7 +149,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                                 context.loop(),
                                 reads,
                                 read -> builder.addRead(
-                                        session.getTopicName(read.partitionId().topicId()), read, metadata.getImage()),
+                                        session.getTopicKey(read.partitionId().topicId()), read, metadata.getImage()),
                                 () -> {
                                     // A session has only readable partitions. After its end, the client repeats all.
                                     boolean keepSession = request.sessionEpoch() != FetchMetadata.FINAL_EPOCH
@@ -172,7 +172,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         return response;
     }
 
-    private FetchSession openSession(RequestContext context, FetchRequestData request) {
+    private FetchSession openSession(RequestContext context, FetchRequestData request, MetadataImage image) {
         ClientConnection connection = context.connection();
         if (isIncremental(request)) {
             if (!(connection.getShardState() instanceof FetchSession session)
@@ -180,11 +180,11 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 throw new RequestException(
                         Errors.FETCH_SESSION_ID_NOT_FOUND, "This connection has no sessionId=" + request.sessionId());
             }
-            if (!session.confirmPermissions(context.getPermissions())) {
+            if (!session.confirmPermissions(context.getPermissions()) || !session.confirmTopicIds(image)) {
                 // The client then repeats all of its partitions, and gets an error for each that it may not read.
                 connection.replaceShardState(null);
                 throw new RequestException(
-                        Errors.FETCH_SESSION_ID_NOT_FOUND, "A permission of the session has been revoked");
+                        Errors.FETCH_SESSION_ID_NOT_FOUND, "A permission of the session has been revoked, or a topic renamed");
             }
             session.advanceEpoch(request.sessionEpoch(), usesTopicIds(context));
             return session;
@@ -231,7 +231,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
         boolean usesTopicIds = usesTopicIds(context);
         for (ForgottenTopic topic : request.forgottenTopicsData()) {
             UUID topicId = usesTopicIds
-                    ? ImageQueries.convertFromKafkaId(topic.topicId())
+                    ? image.resolveClientTopicId(ImageQueries.convertFromKafkaId(topic.topicId()))
                     : image.topicIdsByName().get(topic.topic());
             if (topicId != null) {
                 topic.partitions().forEach(index -> session.removePartition(new PartitionId(topicId, index)));
@@ -281,7 +281,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
 
     private static @Nullable Topic findTopic(MetadataImage image, FetchTopic topic, boolean usesTopicIds) {
         return usesTopicIds
-                ? image.getVisibleTopic(ImageQueries.convertFromKafkaId(topic.topicId()))
+                ? image.getTopicByClientId(ImageQueries.convertFromKafkaId(topic.topicId()))
                 : image.getTopic(topic.topic());
     }
 

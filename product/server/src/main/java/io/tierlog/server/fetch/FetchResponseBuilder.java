@@ -24,7 +24,7 @@ final class FetchResponseBuilder {
     private static final short FIRST_LEADER_HINT_VERSION = 16;
     private static final short FIRST_STORAGE_ERROR_VERSION = 6;
 
-    private record TopicKey(String name, Uuid topicId) {}
+    record TopicKey(String name, Uuid topicId) {}
 
     private final short version;
     private final boolean readCommitted;
@@ -49,12 +49,12 @@ final class FetchResponseBuilder {
     }
 
     /** Adds a result and takes over its records. */
-    void addRead(String topicName, ReadSession.PartitionRead read, MetadataImage image) {
+    void addRead(TopicKey sessionTopic, ReadSession.PartitionRead read, MetadataImage image) {
         recordBytes += read.records().readableBytes();
         TopicKey topic = version >= FIRST_TOPIC_ID_VERSION
                 ? new TopicKey(
-                        "", ImageQueries.convertToKafkaId(read.partitionId().topicId()))
-                : new TopicKey(topicName, Uuid.ZERO_UUID);
+                        "", sessionTopic.topicId())
+                : new TopicKey(sessionTopic.name(), Uuid.ZERO_UUID);
         PartitionData partition = addPartition(topic, read.partitionId().index(), read.error())
                 .setHighWatermark(read.highWatermark())
                 .setLastStableOffset(read.lastStableOffset())

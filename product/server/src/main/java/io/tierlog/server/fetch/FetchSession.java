@@ -1,5 +1,8 @@
 package io.tierlog.server.fetch;
 
+import io.tierlog.server.fetch.FetchResponseBuilder.TopicKey;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -29,7 +32,8 @@ final class FetchSession implements ClientConnection.ShardState {
     private final ReadSession reader;
     private final IntConsumer partitionCountListener;
     private final Set<PartitionId> partitionIds = new HashSet<>();
-    private final Map<UUID, String> topicNames = new HashMap<>();
+    private final Map<UUID, TopicKey> topicKeys = new HashMap<>();
+    private @Nullable Map<String, UUID> confirmedTopicIds;
     private @Nullable Permissions confirmedPermissions;
     private int nextEpoch = FetchMetadata.nextEpoch(FetchMetadata.INITIAL_EPOCH);
 
@@ -61,17 +65,36 @@ final class FetchSession implements ClientConnection.ShardState {
     /** Returns whether {@code permissions} allow reading every topic that the session has had. */
     boolean confirmPermissions(Permissions permissions) {
         if (!permissions.equals(confirmedPermissions)
-                && !topicNames.values().stream().allMatch(name -> permissions.allowsTopic(name, AclOperation.READ))) {
+                && !topicKeys.values().stream().allMatch(key -> permissions.allowsTopic(key.name(), AclOperation.READ))) {
             return false;
         }
         confirmedPermissions = permissions;
         return true;
     }
 
+    /** Returns whether no topic that the session has had is visible under another name or id. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity from one image to the next.
+    boolean confirmTopicIds(MetadataImage image) {
+        if (confirmedTopicIds != image.topicIdsByName()) {
+            for (var entry : topicKeys.entrySet()) {
+                Topic topic = image.getVisibleTopic(entry.getKey());
+                if (topic != null && !createTopicKey(topic).equals(entry.getValue())) {
+                    return false;
+                }
+            }
+            confirmedTopicIds = image.topicIdsByName();
+        }
+        return true;
+    }
+
+    private static TopicKey createTopicKey(Topic topic) {
+        return new TopicKey(topic.name(), ImageQueries.convertToKafkaId(topic.getClientTopicId()));
+    }
+
     void updatePartition(Topic topic, FetchRequestData.FetchPartition partition) {
         PartitionId partitionId = new PartitionId(topic.topicId(), partition.partition());
         if (partitionIds.add(partitionId)) {
-            topicNames.put(topic.topicId(), topic.name());
+            topicKeys.put(topic.topicId(), createTopicKey(topic));
             partitionCountListener.accept(1);
         }
         reader.updatePartition(
@@ -93,9 +116,9 @@ final class FetchSession implements ClientConnection.ShardState {
         return partitionIds.isEmpty();
     }
 
-    /** Returns the name under which a topic was added, even if it has been deleted since. */
-    String getTopicName(UUID topicId) {
-        return Objects.requireNonNull(topicNames.get(topicId));
+    /** Returns the name and id under which a topic was added, even if it has been deleted since. */
+    TopicKey getTopicKey(UUID topicId) {
+        return Objects.requireNonNull(topicKeys.get(topicId));
     }
 
     ReadSession getReader() {

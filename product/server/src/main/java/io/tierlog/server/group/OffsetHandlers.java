@@ -119,7 +119,8 @@ public final class OffsetHandlers {
                                             .toList()));
                         }
                     }
-                    return committer.apply(data.setTopics(allowedTopics)).thenApply(response -> {
+                    // The response to a failure is built from data, so data must keep the refused topics.
+                    return committer.apply(refusedTopics.isEmpty() ? data : data.duplicate().setTopics(allowedTopics)).thenApply(response -> {
                         response.topics().addAll(refusedTopics);
                         return response;
                     });

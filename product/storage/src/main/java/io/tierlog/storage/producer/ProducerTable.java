@@ -90,6 +90,12 @@ public final class ProducerTable {
         return dropped;
     }
 
+    /** Returns whether the last batch of {@code producerId} has {@code epoch} and is below {@code offset}. */
+    boolean isLastBatchBelow(long producerId, int epoch, long offset) {
+        int last = findLastBatch(producerId);
+        return last != BatchEntries.NO_ENTRY && entries.getEpoch(last) == epoch && entries.getBaseOffset(last) < offset;
+    }
+
     boolean containsProducer(long producerId) {
         return findLastBatch(producerId) != BatchEntries.NO_ENTRY;
     }

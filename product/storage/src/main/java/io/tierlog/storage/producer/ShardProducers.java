@@ -131,6 +131,23 @@ public final class ShardProducers {
         return null;
     }
 
+    /**
+     * Returns true if the batch is its producer's first since {@code renameOffset}, and false if {@link #checkSequence} must decide.
+     * Clients count sequences for each topic name, so the producer's earlier batches do not determine this one's.
+     */
+    public boolean admitAfterRename(TableOwner owner, ByteBuf batch, int index, long renameOffset) {
+        long producerId = RecordBatches.getProducerId(batch, index);
+        int epoch = RecordBatches.getProducerEpoch(batch, index);
+        if (renameOffset == 0 || !owner.getProducers().isLastBatchBelow(producerId, epoch, renameOffset)) {
+            return false;
+        }
+        int sequence = RecordBatches.getBaseSequence(batch, index);
+        if (sequence != 0) {
+            firstBatches.checkFirstBatch(owner.getPartitionId(), producerId, epoch, sequence, "its topic was renamed");
+        }
+        return true;
+    }
+
     /** Records a batch with its final offsets. */
     public void addBatch(TableOwner owner, ByteBuf batch, int index) {
         ProducerTable table = owner.getProducers();
