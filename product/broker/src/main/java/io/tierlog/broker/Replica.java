@@ -1,5 +1,6 @@
 package io.tierlog.broker;
 
+import io.tierlog.tiering.tail.CommitAge;
 import io.tierlog.broker.partition.ReadablePartition;
 import io.tierlog.broker.partition.RemoteOnlyPartition;
 import io.tierlog.broker.partition.ServedPartition;
@@ -35,6 +36,7 @@ final class Replica implements PartitionReplication.Listener {
     private final AppendQueue appendQueue;
     private final TransactionRouter transactionRouter;
     private final LocalLog log;
+    private final CommitAge commitAge;
     private final PartitionTiering tiering;
     private final ShardTailAccess tail;
     private final PartitionReplication replication;
@@ -60,6 +62,7 @@ final class Replica implements PartitionReplication.Listener {
         this.appendQueue = appendQueue;
         this.transactionRouter = transactionRouter;
         this.log = log;
+        this.commitAge = new CommitAge(clock, tail.getUploads(), log);
         this.tiering = tiering;
         this.tail = tail;
         this.replication = shardReplication.openLog(log, topic, partition, this);
@@ -181,7 +184,7 @@ final class Replica implements PartitionReplication.Listener {
                 transactionRouter,
                 appendQueue,
                 tail.getUploads()
-                        .openCursor(log, leader.getLeaderEpoch(), served.getRemoteLog(), tiering::closeSegmentBelow));
+                        .openCursor(log, leader.getLeaderEpoch(), served.getRemoteLog(), commitAge, tiering::closeSegmentBelow));
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
     }
@@ -209,6 +212,7 @@ final class Replica implements PartitionReplication.Listener {
 
     @Override
     public void onCommitted() {
+        commitAge.recordCommit();
         if (writer != null) {
             tiering.onEpochMarkerCommitted();
             writer.acknowledgeCommitted();

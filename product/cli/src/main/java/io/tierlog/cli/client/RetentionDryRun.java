@@ -1,5 +1,6 @@
 package io.tierlog.cli.client;
 
+import java.util.stream.Stream;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.cli.support.TextTable;
@@ -20,15 +21,27 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.common.Node;
 
 /**
- * What a change of a topic's settings would delete now. This is the document of {@code topic alter --dry-run --json}.
+ * What a change of a topic's settings would delete. This is the document of {@code topic alter --dry-run --json}.
  *
- * @param partitions those that would lose records
+ * @param partitions one entry for each partition and cause
  */
 record RetentionDryRun(String topic, int partitionCount, long deletedBytes, List<Deletion> partitions) {
     private static final int MAX_LISTED_PARTITION_COUNT = 50;
 
-    /** The offsets {@code [startOffset, endOffset)} of one partition, and their size as produced. */
-    record Deletion(int partition, long startOffset, long endOffset, long sizeBytes) {}
+    /** The offsets {@code [startOffset, endOffset)} of one partition, and with {@link Cause#RETENTION} their size as produced, or else 0. */
+    record Deletion(int partition, long startOffset, long endOffset, long sizeBytes, Cause cause) {}
+
+    enum Cause {
+        RETENTION("all, at once"),
+        RETENTION_AFTER_UPLOAD("up to all, as the newest are uploaded"),
+        COMPACTION("superseded records and tombstones; compaction cannot be undone");
+
+        private final String description;
+
+        Cause(String description) {
+            this.description = description;
+        }
+    }
 
     /** Queries every broker. It fails unless all partitions are covered, since a partial result would understate the deletion. */
     static RetentionDryRun fetchResult(
@@ -59,13 +72,8 @@ record RetentionDryRun(String topic, int partitionCount, long deletedBytes, List
                             .formatted(partitionCount - previews.size(), partitionCount));
         }
         List<Deletion> deletions = previews.values().stream()
-                .filter(preview ->
-                        preview.offsets().endOffset() > preview.offsets().startOffset())
-                .map(preview -> new Deletion(
-                        preview.partitionId().index(),
-                        preview.offsets().startOffset(),
-                        preview.offsets().endOffset(),
-                        preview.sizeBytes()))
+                .flatMap(RetentionDryRun::listDeletions)
+                .filter(deletion -> deletion.endOffset() > deletion.startOffset())
                 .toList();
         return new RetentionDryRun(
                 request.topic(),
@@ -74,24 +82,30 @@ record RetentionDryRun(String topic, int partitionCount, long deletedBytes, List
                 deletions);
     }
 
+    private static Stream<Deletion> listDeletions(RetentionPreview preview) {
+        int index = preview.partitionId().index();
+        long retainedOffset = preview.offsets().endOffset();
+        return Stream.of(
+                new Deletion(index, preview.offsets().startOffset(), retainedOffset, preview.sizeBytes(), Cause.RETENTION),
+                new Deletion(index, retainedOffset, preview.expiringEndOffset(), 0, Cause.RETENTION_AFTER_UPLOAD),
+                new Deletion(index, retainedOffset, preview.compactedEndOffset(), 0, Cause.COMPACTION));
+    }
+
     String formatText() {
         if (partitions.isEmpty()) {
             return "Dry run: the change is valid, and would delete no record of %s now. Nothing was changed."
                     .formatted(topic);
         }
-        TextTable table = new TextTable("PARTITION", "DELETED OFFSETS", "SIZE");
+        TextTable table = new TextTable("PARTITION", "OFFSETS", "SIZE", "DELETED RECORDS");
         partitions.stream()
                 .limit(MAX_LISTED_PARTITION_COUNT)
                 .forEach(deletion -> table.addRow(
                         deletion.partition(),
                         Units.formatOffsets(deletion.startOffset(), deletion.endOffset()),
-                        Units.formatBytes(deletion.sizeBytes())));
-        return "Dry run: the change would delete %s in %d of the %d partitions of %s now. Nothing was changed.\n\n%s%s"
+                        deletion.cause() == Cause.RETENTION ? Units.formatBytes(deletion.sizeBytes()) : "-", deletion.cause().description));
+        return "Dry run: the change would delete records in %d of the %d partitions of %s, %s of them at once. Nothing was changed.\n\n%s%s"
                 .formatted(
-                        Units.formatBytes(deletedBytes),
-                        partitions.size(),
-                        partitionCount,
-                        topic,
+                        partitions.stream().map(Deletion::partition).distinct().count(), partitionCount, topic, Units.formatBytes(deletedBytes),
                         table,
                         partitions.size() > MAX_LISTED_PARTITION_COUNT ? "... (--json lists all partitions)" : "");
     }

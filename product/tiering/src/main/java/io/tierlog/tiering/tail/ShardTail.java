@@ -1,5 +1,7 @@
 package io.tierlog.tiering.tail;
 
+import io.tierlog.metadata.Partition;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
@@ -46,12 +48,13 @@ public final class ShardTail {
     }
 
     /** Starts to upload the tail of a new leader. {@code segmentCloser} closes the segment below its argument, if that is open. */
-    public TailCursor openCursor(LocalLog log, int leaderEpoch, RemoteLog remoteLog, LongConsumer segmentCloser) {
-        LogPosition confirmedEnd = image.tail().confirmedEnds().getOrDefault(log.getPartitionId(), LogPosition.EMPTY);
+    public TailCursor openCursor(LocalLog log, int leaderEpoch, RemoteLog remoteLog, CommitAge commitAge, LongConsumer segmentCloser) {
+        LogPosition confirmedEnd = getConfirmedEnd(log.getPartitionId());
         TailCursor cursor = new TailCursor(
                 this, log, leaderEpoch, remoteLog, confirmedEnd, segmentCloser, confirmations.requireRound());
         cursors.add(cursor);
         unpublishedCursors.add(cursor);
+        cursor.recordCommit(commitAge.computeAgeNanos());
         return cursor;
     }
 
@@ -64,15 +67,27 @@ public final class ShardTail {
         return oldestCommitNanos;
     }
 
-    /** Notes a commit of {@code cursor}, and returns its time. */
-    long activateCursor(TailCursor cursor) {
-        long nowNanos = resources.clock().getMonotonicNanos();
+    /** Returns the offset below which the metadata shows every record to be in the bucket. */
+    long findStoredEndOffset(PartitionId partitionId) {
+        Partition partition = image.getPartition(partitionId);
+        return Math.max(partition == null ? 0 : partition.remoteLog().endOffset(), getConfirmedEnd(partitionId).endOffset());
+    }
+
+    private LogPosition getConfirmedEnd(PartitionId partitionId) {
+        return image.tail().confirmedEnds().getOrDefault(partitionId, LogPosition.EMPTY);
+    }
+
+    /** Notes a commit of {@code cursor} that is {@code ageNanos} old, and returns its time. */
+    long activateCursor(TailCursor cursor, long ageNanos) {
+        long commitNanos = resources.clock().getMonotonicNanos() - ageNanos;
         activeCursors.add(cursor);
         if (oldestCommitNanos.isEmpty()) {
-            oldestCommitNanos = OptionalLong.of(nowNanos);
+            oldestCommitNanos = OptionalLong.of(commitNanos);
             uploader.requestCollection(false);
+        } else if (commitNanos - oldestCommitNanos.getAsLong() < 0) {
+            oldestCommitNanos = OptionalLong.of(commitNanos);
         }
-        return nowNanos;
+        return commitNanos;
     }
 
     void requestUpload(TailCursor cursor) {

@@ -69,9 +69,13 @@ public final class TailCursor {
 
     /** Reports a higher high watermark. It is on the hot path. */
     public void onCommitted() {
+        recordCommit(0);
+    }
+
+    void recordCommit(long ageNanos) {
         if (!hasUnmarkedCommit && log.getHighWatermark() > storedEndOffset) {
             hasUnmarkedCommit = true;
-            unmarkedCommitNanos = shard.activateCursor(this);
+            unmarkedCommitNanos = shard.activateCursor(this, ageNanos);
         }
     }
 

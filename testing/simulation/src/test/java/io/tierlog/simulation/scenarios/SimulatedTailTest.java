@@ -1,5 +1,7 @@
 package io.tierlog.simulation.scenarios;
 
+import io.tierlog.simulatedio.ExpectedFailures;
+import io.tierlog.simulatedio.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
@@ -674,6 +676,44 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
 
     private long getCommittedEndOffset() {
         return checker.getCommits(partitionId).getEndOffset();
+    }
+
+    @RepeatedTest(2)
+    void keepsTheRecoveryPointAcrossALeaderChange() {
+        commitDuringAnOutage();
+
+        leader.getNode().crash();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        leader = cluster.getBroker(getState().leaderId());
+        assertThat(getRecoveryPoint()).isBetween(Duration.ofSeconds(69), Duration.ofSeconds(75));
+        store.clearFaults();
+        simulation.runUntil(() -> getRecoveryPoint().isZero());
+    }
+
+    @RepeatedTest(1)
+    @ExpectedFailure("A restarted replica dates the records that it has from its first commit")
+    void keepsTheRecoveryPointAcrossARestartOfAllReplicas() {
+        commitDuringAnOutage();
+
+        for (SimulatedBroker broker : listReplicas()) {
+            broker.getNode().crash();
+            restartBroker(broker);
+            cluster.waitUntilHealthy();
+        }
+        simulation.runFor(Duration.ofSeconds(10));
+
+        leader = cluster.getBroker(getState().leaderId());
+        ExpectedFailures.assertPromise(() -> assertThat(getRecoveryPoint()).isGreaterThan(Duration.ofSeconds(69)));
+    }
+
+    /** Leaves records that were committed 60 s ago and are not in the bucket, behind older ones that are. */
+    private void commitDuringAnOutage() {
+        startCluster();
+        simulation.runFor(Duration.ofSeconds(60));
+        store.setOutage(true);
+        producer.produceBatches(3);
+        simulation.runFor(Duration.ofSeconds(60));
     }
 
     private Duration getRecoveryPoint() {

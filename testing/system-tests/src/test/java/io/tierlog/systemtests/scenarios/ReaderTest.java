@@ -1,5 +1,7 @@
 package io.tierlog.systemtests.scenarios;
 
+import io.tierlog.simulatedio.ExpectedFailures;
+import io.tierlog.simulatedio.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +68,18 @@ class ReaderTest {
             clients.flushTopic(partition.topic());
             assertThat(pollValues(consumer, 1)).containsExactly("fourth");
         }
+    }
+
+    @Test
+    @ExpectedFailure("A reader's latest offset is the uploaded end, so Spark and Sarama rewind a position above it")
+    void reportsNoLatestOffsetBelowAnEarlierOneOfTheBrokers() throws Exception {
+        TopicPartition partition = createTopic("rewound", "first");
+        clients.produceValues(partition, List.of("second"));
+        assertThat(clients.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+
+        long latestOffset = readers.getOffset(partition, OffsetSpec.latest());
+
+        ExpectedFailures.assertPromise(() -> assertThat(latestOffset).isEqualTo(2));
     }
 
     @Test
