@@ -1,6 +1,5 @@
 package io.tierlog.broker;
 
-import io.tierlog.tiering.tail.CommitAge;
 import io.tierlog.broker.partition.ReadablePartition;
 import io.tierlog.broker.partition.RemoteOnlyPartition;
 import io.tierlog.broker.partition.ServedPartition;
@@ -21,6 +20,7 @@ import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.PartitionTiering;
+import io.tierlog.tiering.tail.CommitAge;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -184,7 +184,12 @@ final class Replica implements PartitionReplication.Listener {
                 transactionRouter,
                 appendQueue,
                 tail.getUploads()
-                        .openCursor(log, leader.getLeaderEpoch(), served.getRemoteLog(), commitAge, tiering::closeSegmentBelow));
+                        .openCursor(
+                                log,
+                                leader.getLeaderEpoch(),
+                                served.getRemoteLog(),
+                                commitAge,
+                                tiering::closeSegmentBelow));
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
     }

@@ -106,7 +106,8 @@ final class ImageBuilder {
             }
             case MetadataRecord.ExpirySuspended(UUID topicId, long timeMs) ->
                 setTopic(getTopic(topicId).withMinExpiryTimeMs(timeMs));
-            case MetadataRecord.TopicRenamed(UUID topicId, TopicRename rename) -> setTopic(getTopic(topicId).withRename(rename));
+            case MetadataRecord.TopicRenamed(UUID topicId, TopicRename rename) ->
+                setTopic(getTopic(topicId).withRename(rename));
             case MetadataRecord.PreviousRetentionChanged changed ->
                 setTopic(getTopic(changed.topicId()).withPreviousRetention(changed.retention()));
             case MetadataRecord.HiddenRangesChanged changed ->

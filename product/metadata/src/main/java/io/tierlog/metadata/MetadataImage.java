@@ -152,7 +152,9 @@ public record MetadataImage(
     /** Returns the id of the topic whose {@link Topic#getClientTopicId} is or was {@code clientTopicId}, or else the argument. */
     public UUID resolveClientTopicId(UUID clientTopicId) {
         var entry = topics.floorEntry(clientTopicId);
-        return entry != null && clientTopicId.compareTo(entry.getValue().getClientTopicId()) <= 0 ? entry.getKey() : clientTopicId;
+        return entry != null && clientTopicId.compareTo(entry.getValue().getClientTopicId()) <= 0
+                ? entry.getKey()
+                : clientTopicId;
     }
 
     /** Returns the visible topic with this {@link Topic#getClientTopicId}. */

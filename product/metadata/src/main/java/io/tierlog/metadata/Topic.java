@@ -23,7 +23,8 @@ public record Topic(
         @AddedField long purgeTimeMs,
         @AddedField @Nullable PreviousRetention previousRetention,
         @AddedField List<Hold> holds,
-        @AddedField long minExpiryTimeMs, @AddedField @Nullable TopicRename rename) {
+        @AddedField long minExpiryTimeMs,
+        @AddedField @Nullable TopicRename rename) {
     public static final long NOT_DELETED = 0;
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
@@ -41,7 +42,8 @@ public record Topic(
     }
 
     public Topic withPartitions(List<Partition> newPartitions) {
-        return new Topic(topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, rename);
+        return new Topic(
+                topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, rename);
     }
 
     Topic withSettings(String newName, TopicConfig newConfig) {
@@ -53,12 +55,21 @@ public record Topic(
                 purgeTimeMs,
                 previousRetention,
                 holds,
-                getMinExpiryTimeMs(newConfig), rename);
+                getMinExpiryTimeMs(newConfig),
+                rename);
     }
 
     Topic withVisibility(String newName, long newPurgeTimeMs) {
         return new Topic(
-                topicId, newName, config, partitions, newPurgeTimeMs, previousRetention, holds, minExpiryTimeMs, rename);
+                topicId,
+                newName,
+                config,
+                partitions,
+                newPurgeTimeMs,
+                previousRetention,
+                holds,
+                minExpiryTimeMs,
+                rename);
     }
 
     Topic withPreviousRetention(@Nullable PreviousRetention retention) {
@@ -66,7 +77,8 @@ public record Topic(
     }
 
     Topic withHolds(List<Hold> newHolds) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds, minExpiryTimeMs, rename);
+        return new Topic(
+                topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds, minExpiryTimeMs, rename);
     }
 
     Topic withMinExpiryTimeMs(long timeMs) {
@@ -81,7 +93,8 @@ public record Topic(
     }
 
     Topic withRename(TopicRename newRename) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, newRename);
+        return new Topic(
+                topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, newRename);
     }
 
     public int getRenameCount() {

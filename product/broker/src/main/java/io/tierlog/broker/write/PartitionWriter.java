@@ -1,6 +1,5 @@
 package io.tierlog.broker.write;
 
-import io.tierlog.metadata.TopicRename;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.routing.ShardLink;
@@ -11,6 +10,7 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.TopicRename;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.LocalLog;

@@ -1,6 +1,5 @@
 package io.tierlog.cli.client;
 
-import java.util.stream.Stream;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.cli.support.TextTable;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 
 /**
@@ -86,7 +86,8 @@ record RetentionDryRun(String topic, int partitionCount, long deletedBytes, List
         int index = preview.partitionId().index();
         long retainedOffset = preview.offsets().endOffset();
         return Stream.of(
-                new Deletion(index, preview.offsets().startOffset(), retainedOffset, preview.sizeBytes(), Cause.RETENTION),
+                new Deletion(
+                        index, preview.offsets().startOffset(), retainedOffset, preview.sizeBytes(), Cause.RETENTION),
                 new Deletion(index, retainedOffset, preview.expiringEndOffset(), 0, Cause.RETENTION_AFTER_UPLOAD),
                 new Deletion(index, retainedOffset, preview.compactedEndOffset(), 0, Cause.COMPACTION));
     }
@@ -102,10 +103,14 @@ record RetentionDryRun(String topic, int partitionCount, long deletedBytes, List
                 .forEach(deletion -> table.addRow(
                         deletion.partition(),
                         Units.formatOffsets(deletion.startOffset(), deletion.endOffset()),
-                        deletion.cause() == Cause.RETENTION ? Units.formatBytes(deletion.sizeBytes()) : "-", deletion.cause().description));
+                        deletion.cause() == Cause.RETENTION ? Units.formatBytes(deletion.sizeBytes()) : "-",
+                        deletion.cause().description));
         return "Dry run: the change would delete records in %d of the %d partitions of %s, %s of them at once. Nothing was changed.\n\n%s%s"
                 .formatted(
-                        partitions.stream().map(Deletion::partition).distinct().count(), partitionCount, topic, Units.formatBytes(deletedBytes),
+                        partitions.stream().map(Deletion::partition).distinct().count(),
+                        partitionCount,
+                        topic,
+                        Units.formatBytes(deletedBytes),
                         table,
                         partitions.size() > MAX_LISTED_PARTITION_COUNT ? "... (--json lists all partitions)" : "");
     }

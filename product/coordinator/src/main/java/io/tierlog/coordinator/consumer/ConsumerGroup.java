@@ -134,12 +134,16 @@ public final class ConsumerGroup implements Membership {
             writeMember(member);
         }
         // A member reports its partitions again after a failed heartbeat, whose response it may have missed.
-        boolean sendsAssignment = member.detectRenamedTopics(imageSupplier.get()) || reconciled || reportedPartitions != null;
+        boolean sendsAssignment =
+                member.detectRenamedTopics(imageSupplier.get()) || reconciled || reportedPartitions != null;
         return new ConsumerGroupHeartbeatResponseData()
                 .setMemberId(member.getMemberId())
                 .setMemberEpoch(member.epoch)
                 .setHeartbeatIntervalMs((int) config.heartbeatInterval().toMillis())
-                .setAssignment(sendsAssignment ? HeartbeatMessages.createAssignment(member.assigned.keySet(), imageSupplier.get()) : null);
+                .setAssignment(
+                        sendsAssignment
+                                ? HeartbeatMessages.createAssignment(member.assigned.keySet(), imageSupplier.get())
+                                : null);
     }
 
     /** Removes a member for an administrator, who names a static one by its instance id alone, and returns the outcome. */

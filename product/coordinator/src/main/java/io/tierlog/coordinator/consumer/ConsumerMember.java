@@ -1,9 +1,5 @@
 package io.tierlog.coordinator.consumer;
 
-import java.util.UUID;
-import java.util.Map;
-import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.MetadataImage;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
@@ -11,11 +7,15 @@ import io.tierlog.coordinator.log.GroupRecord.OwnedPartition;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
 import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.jspecify.annotations.Nullable;
@@ -131,9 +131,10 @@ final class ConsumerMember {
     boolean detectRenamedTopics(MetadataImage image) {
         boolean namesChanged = checkedTopicIds != image.topicIdsByName();
         checkedTopicIds = image.topicIdsByName();
-        return namesChanged && assigned.keySet().stream().anyMatch(partitionId -> {
-            Topic topic = image.getTopic(partitionId.topicId());
-            return topic != null && topic.rename() != null;
-        });
+        return namesChanged
+                && assigned.keySet().stream().anyMatch(partitionId -> {
+                    Topic topic = image.getTopic(partitionId.topicId());
+                    return topic != null && topic.rename() != null;
+                });
     }
 }

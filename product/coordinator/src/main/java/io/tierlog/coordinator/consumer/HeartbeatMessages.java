@@ -1,13 +1,13 @@
 package io.tierlog.coordinator.consumer;
 
-import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.MetadataImage;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.assignor.Assignor;
 import io.tierlog.coordinator.log.GroupRecord.Subscription;
 import io.tierlog.coordinator.membership.MemberIds;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -72,7 +72,8 @@ final class HeartbeatMessages {
     }
 
     /** Returns the partitions that the member owns, or null if they are unchanged. A joining member owns none. */
-    static @Nullable Set<PartitionId> readOwnedPartitions(ConsumerGroupHeartbeatRequestData request, MetadataImage image) {
+    static @Nullable Set<PartitionId> readOwnedPartitions(
+            ConsumerGroupHeartbeatRequestData request, MetadataImage image) {
         if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
             return Set.of();
         }
@@ -87,7 +88,8 @@ final class HeartbeatMessages {
         return partitionIds;
     }
 
-    static ConsumerGroupHeartbeatResponseData.Assignment createAssignment(Collection<PartitionId> partitionIds, MetadataImage image) {
+    static ConsumerGroupHeartbeatResponseData.Assignment createAssignment(
+            Collection<PartitionId> partitionIds, MetadataImage image) {
         return new ConsumerGroupHeartbeatResponseData.Assignment()
                 .setTopicPartitions(TopicIds.groupByTopic(partitionIds).entrySet().stream()
                         .map(entry -> new ConsumerGroupHeartbeatResponseData.TopicPartitions()

@@ -1,18 +1,18 @@
 package io.tierlog.metadata.decision;
 
-import io.tierlog.metadata.TopicRename;
-import io.tierlog.metadata.Partition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.DeletedTopicName;
 import io.tierlog.metadata.HiddenRange;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PreviousRetention;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RetentionLimits;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.TopicPolicy;
+import io.tierlog.metadata.TopicRename;
 import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
 import java.util.ArrayList;
 import java.util.List;

@@ -49,7 +49,8 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
                     () -> confirmation.thenCompose(image -> {
                         duplicates.requireUnique(formatKey(requestTopic));
                         Topic topic = resolveTopic(context.getPermissions(), image, requestTopic);
-                        result.setName(topic.name()).setTopicId(ImageQueries.convertToKafkaId(topic.getClientTopicId()));
+                        result.setName(topic.name())
+                                .setTopicId(ImageQueries.convertToKafkaId(topic.getClientTopicId()));
                         return metadata.callController(new ControllerRequest.DeleteTopic(topic.topicId())
                                 .withRequester(context.getRequester()));
                     }),

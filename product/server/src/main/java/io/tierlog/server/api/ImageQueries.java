@@ -56,7 +56,8 @@ public final class ImageQueries {
     public static Topic requireTopic(MetadataImage image, UUID clientTopicId) {
         Topic topic = image.getTopicByClientId(clientTopicId);
         if (topic == null) {
-            throw new RequestException(Errors.UNKNOWN_TOPIC_ID, "No topic has topicId=" + convertToKafkaId(clientTopicId));
+            throw new RequestException(
+                    Errors.UNKNOWN_TOPIC_ID, "No topic has topicId=" + convertToKafkaId(clientTopicId));
         }
         return topic;
     }

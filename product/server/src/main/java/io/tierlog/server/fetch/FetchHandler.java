@@ -184,7 +184,8 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 // The client then repeats all of its partitions, and gets an error for each that it may not read.
                 connection.replaceShardState(null);
                 throw new RequestException(
-                        Errors.FETCH_SESSION_ID_NOT_FOUND, "A permission of the session has been revoked, or a topic renamed");
+                        Errors.FETCH_SESSION_ID_NOT_FOUND,
+                        "A permission of the session has been revoked, or a topic renamed");
             }
             session.advanceEpoch(request.sessionEpoch(), usesTopicIds(context));
             return session;

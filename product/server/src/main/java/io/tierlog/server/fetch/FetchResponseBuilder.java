@@ -6,7 +6,6 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.LeaderHint;
 import io.tierlog.server.network.BufferRecords;
 import java.util.HashMap;
@@ -52,8 +51,7 @@ final class FetchResponseBuilder {
     void addRead(TopicKey sessionTopic, ReadSession.PartitionRead read, MetadataImage image) {
         recordBytes += read.records().readableBytes();
         TopicKey topic = version >= FIRST_TOPIC_ID_VERSION
-                ? new TopicKey(
-                        "", sessionTopic.topicId())
+                ? new TopicKey("", sessionTopic.topicId())
                 : new TopicKey(sessionTopic.name(), Uuid.ZERO_UUID);
         PartitionData partition = addPartition(topic, read.partitionId().index(), read.error())
                 .setHighWatermark(read.highWatermark())

@@ -1,13 +1,13 @@
 package io.tierlog.server.fetch;
 
-import io.tierlog.server.fetch.FetchResponseBuilder.TopicKey;
-import io.tierlog.server.api.ImageQueries;
-import io.tierlog.metadata.MetadataImage;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.fetch.FetchResponseBuilder.TopicKey;
 import io.tierlog.server.network.ClientConnection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,7 +65,8 @@ final class FetchSession implements ClientConnection.ShardState {
     /** Returns whether {@code permissions} allow reading every topic that the session has had. */
     boolean confirmPermissions(Permissions permissions) {
         if (!permissions.equals(confirmedPermissions)
-                && !topicKeys.values().stream().allMatch(key -> permissions.allowsTopic(key.name(), AclOperation.READ))) {
+                && !topicKeys.values().stream()
+                        .allMatch(key -> permissions.allowsTopic(key.name(), AclOperation.READ))) {
             return false;
         }
         confirmedPermissions = permissions;

@@ -120,10 +120,15 @@ public final class OffsetHandlers {
                         }
                     }
                     // The response to a failure is built from data, so data must keep the refused topics.
-                    return committer.apply(refusedTopics.isEmpty() ? data : data.duplicate().setTopics(allowedTopics)).thenApply(response -> {
-                        response.topics().addAll(refusedTopics);
-                        return response;
-                    });
+                    return committer
+                            .apply(
+                                    refusedTopics.isEmpty()
+                                            ? data
+                                            : data.duplicate().setTopics(allowedTopics))
+                            .thenApply(response -> {
+                                response.topics().addAll(refusedTopics);
+                                return response;
+                            });
                 });
     }
 

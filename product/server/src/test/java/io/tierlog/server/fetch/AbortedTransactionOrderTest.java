@@ -10,6 +10,7 @@ import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.MetadataImage;
 import java.util.List;
 import java.util.UUID;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -32,7 +33,7 @@ class AbortedTransactionOrderTest {
         FetchResponseBuilder builder = new FetchResponseBuilder((short) 11, true, false);
 
         builder.addRead(
-                "events",
+                new FetchResponseBuilder.TopicKey("events", Uuid.ONE_UUID),
                 new ReadSession.PartitionRead(
                         new PartitionId(new UUID(1, 1), 0), Errors.NONE, 30, 0, batches, null, -1, 30, transactions),
                 MetadataImage.EMPTY);

@@ -183,7 +183,9 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     @Override
     public @Nullable AppendedBatch checkSequence(ByteBuf batch, long renameOffset) {
-        return producers.admitAfterRename(state, batch, batch.readerIndex(), renameOffset) ? null : producers.checkSequence(state, batch, batch.readerIndex());
+        return producers.admitAfterRename(state, batch, batch.readerIndex(), renameOffset)
+                ? null
+                : producers.checkSequence(state, batch, batch.readerIndex());
     }
 
     @Override

@@ -1,13 +1,12 @@
 package io.tierlog.tiering.retention;
 
-import org.jspecify.annotations.Nullable;
-import io.tierlog.metadata.RetentionLimits;
-import io.tierlog.metadata.CompactionConfig;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Futures;
+import io.tierlog.metadata.CompactionConfig;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.RetentionLimits;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.read.ColdReads;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What retention would delete from one partition now, under other settings.
@@ -27,7 +27,8 @@ import java.util.function.LongSupplier;
  * @param compactedEndOffset the offset below which compaction may remove records that the current settings keep, or 0
  * @param expiringEndOffset the offset below which records may expire once the committed ones are uploaded, or 0
  */
-public record RetentionPreview(PartitionId partitionId, OffsetRange offsets, long sizeBytes, long compactedEndOffset, long expiringEndOffset) {
+public record RetentionPreview(
+        PartitionId partitionId, OffsetRange offsets, long sizeBytes, long compactedEndOffset, long expiringEndOffset) {
     /** Runs the scan of {@link RemoteRetention} with {@code config}. Called and completed on the replica's event loop. */
     public static CompletableFuture<RetentionPreview> computePreview(
             ColdReads coldReads, TieringInputs replica, TopicConfig config, LongSupplier backlogBytes) {
@@ -68,11 +69,18 @@ public record RetentionPreview(PartitionId partitionId, OffsetRange offsets, lon
         PageReference page = missingPage;
         if (page == null) {
             TopicConfig currentConfig = replica.getTopic().config();
-            long removableEndOffset = Math.min(replica.getLog().getHighWatermark(), replica.getTopic().findHoldOffset(replica.getPartitionId().index()));
+            long removableEndOffset = Math.min(
+                    replica.getLog().getHighWatermark(),
+                    replica.getTopic().findHoldOffset(replica.getPartitionId().index()));
             return CompletableFuture.completedFuture(new RetentionPreview(
-                    replica.getPartitionId(), new OffsetRange(startOffset, scan.logStartOffset), sizeBytes,
+                    replica.getPartitionId(),
+                    new OffsetRange(startOffset, scan.logStartOffset),
+                    sizeBytes,
                     compactsEarlier(config.compaction(), currentConfig.compaction()) ? removableEndOffset : 0,
-                    removableEndOffset > replica.getRemoteLog().endOffset() && expiresBacklog(config, currentConfig, backlogBytes.getAsLong()) ? removableEndOffset : 0));
+                    removableEndOffset > replica.getRemoteLog().endOffset()
+                                    && expiresBacklog(config, currentConfig, backlogBytes.getAsLong())
+                            ? removableEndOffset
+                            : 0));
         }
         return Futures.completeOn(replica.getEventLoop(), coldReads.loadPage(replica.getChain(), page))
                 .thenCompose(entries -> {
@@ -82,16 +90,18 @@ public record RetentionPreview(PartitionId partitionId, OffsetRange offsets, lon
     }
 
     private static boolean compactsEarlier(@Nullable CompactionConfig proposed, @Nullable CompactionConfig current) {
-        return proposed != null && (current == null
-                || proposed.minLagMs() < current.minLagMs()
-                || proposed.maxLagMs() < current.maxLagMs()
-                || proposed.minDirtyRatio() < current.minDirtyRatio()
-                || proposed.deleteRetentionMs() < current.deleteRetentionMs());
+        return proposed != null
+                && (current == null
+                        || proposed.minLagMs() < current.minLagMs()
+                        || proposed.maxLagMs() < current.maxLagMs()
+                        || proposed.minDirtyRatio() < current.minDirtyRatio()
+                        || proposed.deleteRetentionMs() < current.deleteRetentionMs());
     }
 
     /** Returns whether {@code proposed} may remove records before {@code current} would have closed their segment. */
     private static boolean expiresBacklog(TopicConfig proposed, TopicConfig current, long backlogBytes) {
         RetentionLimits limits = RetentionLimits.fromConfig(proposed);
-        return limits.isLowerThan(RetentionLimits.fromConfig(current)) && limits.allowsRemoval(current.segmentMs(), backlogBytes);
+        return limits.isLowerThan(RetentionLimits.fromConfig(current))
+                && limits.allowsRemoval(current.segmentMs(), backlogBytes);
     }
 }

@@ -1,10 +1,10 @@
 package io.tierlog.tiering.tail;
 
-import io.tierlog.metadata.Partition;
-import io.tierlog.common.PartitionId;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.storage.LocalLog;
@@ -48,7 +48,8 @@ public final class ShardTail {
     }
 
     /** Starts to upload the tail of a new leader. {@code segmentCloser} closes the segment below its argument, if that is open. */
-    public TailCursor openCursor(LocalLog log, int leaderEpoch, RemoteLog remoteLog, CommitAge commitAge, LongConsumer segmentCloser) {
+    public TailCursor openCursor(
+            LocalLog log, int leaderEpoch, RemoteLog remoteLog, CommitAge commitAge, LongConsumer segmentCloser) {
         LogPosition confirmedEnd = getConfirmedEnd(log.getPartitionId());
         TailCursor cursor = new TailCursor(
                 this, log, leaderEpoch, remoteLog, confirmedEnd, segmentCloser, confirmations.requireRound());
@@ -70,7 +71,9 @@ public final class ShardTail {
     /** Returns the offset below which the metadata shows every record to be in the bucket. */
     long findStoredEndOffset(PartitionId partitionId) {
         Partition partition = image.getPartition(partitionId);
-        return Math.max(partition == null ? 0 : partition.remoteLog().endOffset(), getConfirmedEnd(partitionId).endOffset());
+        return Math.max(
+                partition == null ? 0 : partition.remoteLog().endOffset(),
+                getConfirmedEnd(partitionId).endOffset());
     }
 
     private LogPosition getConfirmedEnd(PartitionId partitionId) {

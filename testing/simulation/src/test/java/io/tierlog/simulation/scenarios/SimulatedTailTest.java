@@ -1,7 +1,5 @@
 package io.tierlog.simulation.scenarios;
 
-import io.tierlog.simulatedio.ExpectedFailures;
-import io.tierlog.simulatedio.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
@@ -9,6 +7,8 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.ExpectedFailures;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;

@@ -24,15 +24,23 @@ class TopicDryRunTest {
             assertThat(previewEndOffset(setting)).as(setting).isEqualTo(3);
         }
         assertThat(previewEndOffset("retention.ms=3600000")).isZero();
-        assertThat(cluster.runCommand("topic", "alter", "--topic=events", "--config=cleanup.policy=compact", "--dry-run").requireSuccess().stdout())
-                .contains("compaction cannot be undone").doesNotContain("no record");
+        assertThat(cluster.runCommand(
+                                "topic", "alter", "--topic=events", "--config=cleanup.policy=compact", "--dry-run")
+                        .requireSuccess()
+                        .stdout())
+                .contains("compaction cannot be undone")
+                .doesNotContain("no record");
 
-        cluster.runCommand("hold", "create", "--topic=events", "--from=2", "--name=audit").requireSuccess();
+        cluster.runCommand("hold", "create", "--topic=events", "--from=2", "--name=audit")
+                .requireSuccess();
         assertThat(previewEndOffset("cleanup.policy=compact")).isEqualTo(2);
     }
 
     private long previewEndOffset(String setting) throws Exception {
         return cluster.runCommand("topic", "alter", "--topic=events", "--config=" + setting, "--dry-run", "--json")
-                .requireSuccess().parseJson().at("/partitions/0/endOffset").asLong(0);
+                .requireSuccess()
+                .parseJson()
+                .at("/partitions/0/endOffset")
+                .asLong(0);
     }
 }

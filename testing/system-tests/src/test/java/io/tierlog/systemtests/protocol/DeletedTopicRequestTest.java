@@ -46,7 +46,9 @@ class DeletedTopicRequestTest {
 
         for (Node broker : clients.getAdmin().describeCluster().nodes().get()) {
             try (RawConnection connection = new RawConnection(new Endpoint(broker.host(), broker.port()))) {
-                assertThat(connection.<OffsetCommitResponseData>call(request, 10).topics())
+                assertThat(connection
+                                .<OffsetCommitResponseData>call(request, 10)
+                                .topics())
                         .flatExtracting(OffsetCommitResponseData.OffsetCommitResponseTopic::partitions)
                         .singleElement()
                         .matches(partition -> partition.errorCode() != 0);
@@ -75,8 +77,15 @@ class DeletedTopicRequestTest {
         TopicPartition renamedPartition = new TopicPartition("resumed", 0);
         clients.produceValues(new TopicPartition(name, 0), List.of("before"));
         List<String> values = new ArrayList<>();
-        try (var consumer = clients.createConsumer(
-                Map.of("group.id", "audit", "group.protocol", "consumer", "auto.offset.reset", "earliest", "enable.auto.commit", false))) {
+        try (var consumer = clients.createConsumer(Map.of(
+                "group.id",
+                "audit",
+                "group.protocol",
+                "consumer",
+                "auto.offset.reset",
+                "earliest",
+                "enable.auto.commit",
+                false))) {
             consumer.subscribe(List.of(name, renamedPartition.topic()));
             Conditions.waitUntil("the first record arrives", () -> {
                 consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
@@ -88,11 +97,16 @@ class DeletedTopicRequestTest {
             clients.produceValues(renamedPartition, List.of("after"));
 
             Conditions.waitUntil("the second record arrives under the new name", () -> {
-                consumer.poll(Duration.ofMillis(100)).records(renamedPartition).forEach(record -> values.add(record.value()));
+                consumer.poll(Duration.ofMillis(100))
+                        .records(renamedPartition)
+                        .forEach(record -> values.add(record.value()));
                 return values.contains("after");
             });
             consumer.commitSync();
-            assertThat(consumer.committed(Set.of(renamedPartition)).get(renamedPartition).offset()).isEqualTo(2);
+            assertThat(consumer.committed(Set.of(renamedPartition))
+                            .get(renamedPartition)
+                            .offset())
+                    .isEqualTo(2);
         }
         assertThat(values).containsExactly("before", "after");
     }
@@ -102,7 +116,10 @@ class DeletedTopicRequestTest {
             throws Exception {
         for (int index = 0; index < recordCount; index++) {
             String value = "value-" + sentValues.size();
-            assertThat(producer.send(new ProducerRecord<>(topicName, value)).get().offset()).isEqualTo(sentValues.size());
+            assertThat(producer.send(new ProducerRecord<>(topicName, value))
+                            .get()
+                            .offset())
+                    .isEqualTo(sentValues.size());
             sentValues.add(value);
         }
     }

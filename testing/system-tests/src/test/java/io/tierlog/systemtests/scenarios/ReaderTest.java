@@ -1,12 +1,12 @@
 package io.tierlog.systemtests.scenarios;
 
-import io.tierlog.simulatedio.ExpectedFailures;
-import io.tierlog.simulatedio.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.server.status.ClusterStatus;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.ExpectedFailures;
 import io.tierlog.systemtests.harness.CommittedReader;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
