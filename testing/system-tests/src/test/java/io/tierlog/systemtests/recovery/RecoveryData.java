@@ -13,7 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.DeleteRecordsOptions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 
 /** Records and objects for the tests of verify and restore. */
 final class RecoveryData {
@@ -63,6 +67,18 @@ final class RecoveryData {
                 .map(ObjectStore.ObjectSummary::key)
                 .filter(key -> key.contains("/snapshot_"))
                 .toList();
+    }
+
+    /** Runs {@code partition recover}, which may find nothing to do, and deletes the records below {@code endOffset}. */
+    static void giveUpRecords(TestCluster cluster, TopicPartition partition, long endOffset) throws Exception {
+        cluster.runCommand("partition", "recover", "--all", "--accept-data-loss");
+        cluster.getClients()
+                .getAdmin()
+                .deleteRecords(
+                        Map.of(partition, RecordsToDelete.beforeOffset(endOffset)),
+                        new DeleteRecordsOptions().timeoutMs(10_000))
+                .all()
+                .get();
     }
 
     static CommandResult restoreCluster(TestCluster cluster) throws IOException, InterruptedException {

@@ -1,10 +1,18 @@
 package io.tierlog.systemtests.scenarios;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.Conditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 /** Uploaded records that are still on a broker's disk stay readable without the store. */
@@ -34,5 +42,43 @@ class LocalHistoryTest extends ScenarioFixture {
         bucket.clearRules();
         restoreCluster();
         verifyHistory();
+    }
+
+    @Test
+    @ExpectedFailure("In a store outage, read_committed waits for records that other replicas have on disk")
+    void rebuiltLeaderServesCommittedRecordsDuringAStoreOutage() throws Exception {
+        startWithTopic(1, LONG_LOCAL_RETENTION);
+        try (var producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
+            producer.initTransactions();
+            for (String value : List.of("first", "aborted", "last")) {
+                producer.beginTransaction();
+                producer.send(new ProducerRecord<>(TOPIC, value)).get();
+                if (value.equals("aborted")) {
+                    producer.abortTransaction();
+                } else {
+                    producer.commitTransaction();
+                }
+            }
+        }
+        clients.flushTopic(TOPIC);
+        NodeName rebuiltBroker = view.listBrokers()[0];
+        cluster.eraseNodes(rebuiltBroker);
+        restoreCluster();
+        moveLeadership(TOPIC, rebuiltBroker);
+        assertThat(view.describeReplica(rebuiltBroker, PARTITION).localStartOffset())
+                .isPositive();
+        bucket.setRules(FaultRule.injectFault(Fault.SERVER_ERROR));
+        assertThat(clients.readValues(PARTITION)).containsExactly("first", "aborted", "last");
+
+        List<String> values = new ArrayList<>();
+        try (var consumer = clients.createConsumer(Map.of("isolation.level", "read_committed"))) {
+            consumer.assign(List.of(PARTITION));
+            consumer.seek(PARTITION, 0);
+            assertPromise(() -> Conditions.waitUntil("the consumer has the last record", Duration.ofSeconds(20), () -> {
+                consumer.poll(Duration.ofMillis(200)).forEach(record -> values.add(record.value()));
+                return values.contains("last");
+            }));
+        }
+        assertThat(values).containsExactly("first", "last");
     }
 }

@@ -1,0 +1,48 @@
+package io.tierlog.systemtests.recovery;
+
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Every broker disk is lost, and the bucket lacks the last segment object of a partition. */
+class MissingNewestObjectTest {
+    private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
+
+    @Test
+    @ExpectedFailure("A missing newest object leaves a partition unwritable")
+    void acceptsWritesAfterTheOperatorHasDeletedTheMissingRecords() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
+        for (String value : List.of("first", "second")) {
+            clients.produceValues(PARTITION, List.of(value));
+            clients.flushTopic(PARTITION.topic());
+        }
+        String newestKey = RecoveryData.listSegmentKeys(cluster).getLast();
+        cluster.flushAndStop();
+        Files.delete(cluster.getObjectFile(newestKey));
+        cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
+        cluster.launchNodes();
+        Conditions.waitUntil(
+                "status names key=" + newestKey,
+                () -> cluster.runCommand("status").stdout().contains(newestKey));
+
+        assertPromise(() -> Conditions.waitUntil("DeleteRecords and a write succeed", Duration.ofSeconds(20), () -> {
+            RecoveryData.giveUpRecords(cluster, PARTITION, 2);
+            return clients.produceValues(PARTITION, List.of("third")).getFirst() >= 2;
+        }));
+    }
+}

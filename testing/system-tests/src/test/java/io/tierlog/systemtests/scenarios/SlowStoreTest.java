@@ -1,0 +1,44 @@
+package io.tierlog.systemtests.scenarios;
+
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.Conditions;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** The store returns no error, but the concurrent uploads share so little bandwidth that each exceeds its timeout. */
+class SlowStoreTest extends ScenarioFixture {
+    private static final int PARTITION_COUNT = 9;
+    private static final int RANDOM_BYTES_PER_PARTITION = 500_000;
+    private static final Duration TRANSFER_DURATION = Duration.ofSeconds(30);
+
+    @Test
+    @ExpectedFailure(value = "On a slow store, every upload times out and restarts", timingDependent = true)
+    void uploadsTheBacklogAtHalfOfTheAvailableBandwidth() throws Exception {
+        Random random = new Random(1);
+        List<TopicPartition> partitions = startWithTopic(PARTITION_COUNT, Map.of("segment.bytes", "8388608"));
+        for (TopicPartition partition : partitions) {
+            byte[] value = new byte[RANDOM_BYTES_PER_PARTITION];
+            random.nextBytes(value);
+            clients.produceValues(partition, List.of(Base64.getEncoder().encodeToString(value)));
+        }
+        bucket.setRules(BucketView.selectUploads(
+                FaultRule.limitUploads(PARTITION_COUNT * RANDOM_BYTES_PER_PARTITION / TRANSFER_DURATION.toSeconds())));
+        setTopicSetting(TOPIC, "segment.ms", 1000);
+        bucket.waitForFaults(Fault.BANDWIDTH_LIMIT, 1);
+
+        assertPromise(() -> Conditions.waitUntil(
+                "every partition is uploaded",
+                TRANSFER_DURATION.multipliedBy(2),
+                () -> view.describeTopic(TOPIC).partitions().stream()
+                        .allMatch(partition -> partition.remoteEndOffset() == 1)));
+    }
+}
