@@ -253,7 +253,7 @@ final class MemberSupervisor {
                     new PeerMessage.Join(config.nodeId()),
                     PeerMessage.Done.class,
                     RatisConsensusLog.MEMBERSHIP_CHANGE_TIMEOUT);
-        } catch (PeerCallException e) {
+        } catch (PeerCallException | RefusalException e) {
             logWait("Cannot join the quorum yet. " + e.getMessage());
         }
     }

@@ -2,7 +2,6 @@ package io.tierlog.controller.raft;
 
 import io.tierlog.common.Endpoint;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +9,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Executes changes of the quorum on its leader. */
+/** Executes changes of the quorum on its leader. Each is idempotent, so its sender repeats it after a transient failure. */
 final class MembershipChanger {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);
 
@@ -33,7 +32,7 @@ final class MembershipChanger {
                 .findFirst()
                 .orElse(config.raftAddresses().get(nodeId));
         if (address == null) {
-            throw new IOException(
+            throw new RefusalException(
                     "node.id=%d is not in the quorum or in the leader's controllers; run 'tierlog controller add'"
                             .formatted(nodeId));
         }
@@ -45,7 +44,7 @@ final class MembershipChanger {
         MemberReport leaderReport = requireLeaderReport(leader);
         MemberReport report = client.fetchReport(raftAddress);
         if (report.nodeId() != nodeId) {
-            throw new IOException(
+            throw new RefusalException(
                     "the controller at %s has node.id=%d, not %d".formatted(raftAddress, report.nodeId(), nodeId));
         }
         QuorumMember member = new QuorumMember(report.peerId(), raftAddress);
@@ -69,16 +68,15 @@ final class MembershipChanger {
     void removeMember(RatisMember leader, int nodeId) throws IOException {
         List<QuorumMember> currentMembers = requireLeaderReport(leader).members();
         List<QuorumMember> members = excludeNode(currentMembers, nodeId);
-        if (members.size() == currentMembers.size()) {
-            throw new IOException("node.id=%d is not a member of the quorum".formatted(nodeId));
-        }
         int reachableCount = client.fetchReports(
                         members.stream().map(QuorumMember::raftAddress).toList())
                 .size();
         if (reachableCount <= members.size() / 2) {
-            throw new IOException("without node.id=%d, only %d of %d members would be reachable, which is no majority"
-                    .formatted(nodeId, reachableCount, members.size()));
+            throw new RefusalException(
+                    "without node.id=%d, only %d of %d members would be reachable, which is no majority"
+                            .formatted(nodeId, reachableCount, members.size()));
         }
+        // If an earlier attempt has removed the member, this only confirms that the removal is committed.
         leader.changeMembers(currentMembers, members);
         LOG.info("Removed controller node.id={} from the quorum", nodeId);
     }
@@ -109,12 +107,7 @@ final class MembershipChanger {
                         "node.id=%d was added, but not every member has received the change after %d s; repeat the command"
                                 .formatted(addedMember.getNodeId(), PROPAGATION_TIMEOUT.toSeconds()));
             }
-            try {
-                Thread.sleep(SAMPLE_INTERVAL);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException("Interrupted while waiting for node.id=" + addedMember.getNodeId());
-            }
+            Delays.sleepBeforeRetry(SAMPLE_INTERVAL);
         }
     }
 

@@ -83,6 +83,9 @@ final class PeerClient {
         if (replyType.isInstance(reply)) {
             return replyType.cast(reply);
         }
+        if (reply instanceof PeerMessage.Refusal(String message)) {
+            throw new RefusalException("Controller at %s: %s".formatted(address, message));
+        }
         throw new PeerCallException("Controller at %s: %s"
                 .formatted(
                         address,

@@ -37,6 +37,9 @@ sealed interface PeerMessage {
 
     record Done() implements PeerMessage {}
 
-    /** The reply to any request that failed. */
+    /** The reply to a request that failed with a {@link RefusalException}. */
+    record Refusal(String message) implements PeerMessage {}
+
+    /** The reply to any other request that failed. */
     record Failure(String message) implements PeerMessage {}
 }

@@ -51,6 +51,8 @@ final class PeerServer implements AutoCloseable {
     private PeerMessage computeReply(PeerMessage request, String callerHost) {
         try {
             return handler.handleRequest(request, callerHost);
+        } catch (RefusalException e) {
+            return new PeerMessage.Refusal(String.valueOf(e.getMessage()));
         } catch (IOException | RuntimeException e) {
             LOG.debug("Call {} failed", request.getClass().getSimpleName(), e);
             return new PeerMessage.Failure(Objects.requireNonNullElse(e.getMessage(), e.toString()));

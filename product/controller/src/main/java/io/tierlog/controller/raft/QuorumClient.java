@@ -3,6 +3,7 @@ package io.tierlog.controller.raft;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.io.NodeEnvironment;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,6 +20,8 @@ public final class QuorumClient {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration OVERRIDE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CHANGE_RETRY_PERIOD = Duration.ofSeconds(30);
+    private static final Duration CHANGE_RETRY_DELAY = Duration.ofMillis(100);
 
     /**
      * One controller of the quorum or of the given addresses.
@@ -50,14 +53,18 @@ public final class QuorumClient {
 
     /** Returns the voters and the other controllers that answer, in node id order. */
     public List<MemberStatus> describeQuorum() throws IOException {
-        Map<Endpoint, MemberReport> reports = client.fetchReports(seedAddresses);
+        return describeQuorum(seedAddresses);
+    }
+
+    private List<MemberStatus> describeQuorum(List<Endpoint> addresses) throws IOException {
+        Map<Endpoint, MemberReport> reports = client.fetchReports(addresses);
         List<QuorumMember> voters = reports.values().stream()
                 .max(Comparator.comparing(MemberReport::lastEntry, MemberReport.LOG_ORDER))
-                .orElseThrow(() -> new IOException("No controller answers at the Raft addresses " + seedAddresses))
+                .orElseThrow(() -> new IOException("No controller answers at the Raft addresses " + addresses))
                 .getVoters();
         reports.putAll(client.fetchReports(voters.stream()
                 .map(QuorumMember::raftAddress)
-                .filter(address -> !seedAddresses.contains(address))
+                .filter(address -> !addresses.contains(address))
                 .toList()));
         SortedMap<Integer, MemberStatus> statuses = new TreeMap<>();
         for (QuorumMember voter : voters) {
@@ -72,11 +79,15 @@ public final class QuorumClient {
 
     /** Adds the running controller with the controller RPC address {@code address}, and waits until it has caught up. */
     public void addMember(int nodeId, Endpoint address) throws IOException {
-        callLeader(new PeerMessage.AddMember(nodeId, QuorumMember.toRaftAddress(address)));
+        requestChange(describeQuorum(), new PeerMessage.AddMember(nodeId, QuorumMember.toRaftAddress(address)));
     }
 
     public void removeMember(int nodeId) throws IOException {
-        callLeader(new PeerMessage.RemoveMember(nodeId));
+        List<MemberStatus> members = describeQuorum();
+        if (members.stream().noneMatch(member -> member.voter() && member.nodeId() == nodeId)) {
+            throw new IOException("node.id=%d is not a member of the quorum".formatted(nodeId));
+        }
+        requestChange(members, new PeerMessage.RemoveMember(nodeId));
     }
 
     /** Lets a gated controller vote without the missing reports, until its next start. Its disk must be current. */
@@ -91,11 +102,32 @@ public final class QuorumClient {
 
     /** Adds a command about the controller {@code nodeId} to the audit log. It fails unless a controller is active. */
     public void recordCommand(String operation, int nodeId, String oldValue, String newValue) throws IOException {
-        callLeader(new PeerMessage.RecordCommand(operation, nodeId, oldValue, newValue));
+        callLeader(describeQuorum(), new PeerMessage.RecordCommand(operation, nodeId, oldValue, newValue));
     }
 
-    private void callLeader(PeerMessage request) throws IOException {
-        MemberStatus leader = describeQuorum().stream()
+    /** Repeats {@code request} through elections and concurrent changes, until it succeeds or is refused. */
+    private void requestChange(List<MemberStatus> members, PeerMessage request) throws IOException {
+        // The change may stop the only seed.
+        List<Endpoint> addresses =
+                members.stream().map(MemberStatus::raftAddress).toList();
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                callLeader(describeQuorum(addresses), request);
+                return;
+            } catch (RefusalException | InterruptedIOException e) {
+                throw e;
+            } catch (IOException e) {
+                if (System.nanoTime() - startNanos > CHANGE_RETRY_PERIOD.toNanos()) {
+                    throw e;
+                }
+            }
+            Delays.sleepBeforeRetry(CHANGE_RETRY_DELAY);
+        }
+    }
+
+    private void callLeader(List<MemberStatus> members, PeerMessage request) throws IOException {
+        MemberStatus leader = members.stream()
                 .filter(status -> status.report() != null && status.report().role() == MemberReport.Role.LEADER)
                 .max(Comparator.comparingLong(
                         status -> Objects.requireNonNull(status.report()).term()))

@@ -6,7 +6,6 @@ import io.tierlog.controller.raft.PeerMessage.RaftMethod;
 import io.tierlog.controller.raft.PeerMessage.RaftReply;
 import io.tierlog.metadata.MetadataPosition;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
@@ -252,12 +251,7 @@ final class RatisTransport implements RaftServerRpc {
                     throw e;
                 }
             }
-            try {
-                Thread.sleep(RETRY_DELAY);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException("Interrupted between two attempts of " + method);
-            }
+            Delays.sleepBeforeRetry(RETRY_DELAY);
         }
     }
 

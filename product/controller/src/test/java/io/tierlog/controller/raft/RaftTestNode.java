@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -28,11 +29,16 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     /** Delays every Raft call and report of this node, since each of them reads the lineage. */
     volatile Duration callDelay = Duration.ZERO;
 
+    /** Selects, by the name of a {@link RatisTransport} method, the outgoing calls that wait for {@link #releaseCalls}. */
+    volatile Predicate<String> holdCondition = _ -> false;
+
+    volatile boolean hasHeldCall;
     final AtomicInteger capturedSnapshotCount = new AtomicInteger();
 
     /** The encoding of a snapshot waits for this. */
     volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
 
+    private final CompletableFuture<Void> callPermission = new CompletableFuture<>();
     private volatile long leaderTerm = ConsensusLog.NOT_LEADER;
     private SystemEnvironment system;
     private RatisConsensusLog log;
@@ -49,6 +55,10 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
         system = SystemEnvironment.create(fatalErrors::add);
         log = new RatisConsensusLog(system.getEnvironment(), config);
         log.start(this);
+    }
+
+    void releaseCalls() {
+        callPermission.complete(null);
     }
 
     void stop() throws IOException {
@@ -107,6 +117,14 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     @Override
     public String getLineage() {
         LockSupport.parkNanos(callDelay.toNanos());
+        if (!callPermission.isDone()
+                && StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getClassName().equals(RatisTransport.class.getName())
+                                        && holdCondition.test(frame.getMethodName())))) {
+            hasHeldCall = true;
+            callPermission.join();
+        }
         return lineage;
     }
 

@@ -6,74 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierlog.common.Endpoint;
 import io.tierlog.controller.raft.MemberReport.Role;
 import io.tierlog.runtime.system.FileSystemDisk;
-import io.tierlog.runtime.system.SystemEnvironment;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import jdk.jfr.consumer.RecordingStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** The tests run concurrently, because they mostly wait for timeouts. */
-@Execution(ExecutionMode.CONCURRENT)
-class RatisConsensusLogTest {
-    /** Each port is used once, and lies below the ranges that the system tests reserve. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(2000, 8000));
-
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(150);
-
-    @TempDir
-    private Path directory;
-
-    private final SortedMap<Integer, Endpoint> addresses = new TreeMap<>();
-    private final List<RaftTestNode> nodes = new ArrayList<>();
-    private final List<String> acknowledgedEntries = new ArrayList<>();
-    private final SystemEnvironment clientSystem = SystemEnvironment.create();
-    private QuorumClient client;
-
-    @BeforeEach
-    void createNodes() {
-        for (int nodeId = 1; nodeId <= 3; nodeId++) {
-            addresses.put(nodeId, findFreeAddress());
-        }
-        addresses.keySet().forEach(nodeId -> nodes.add(createNode(nodeId, addresses)));
-        client = new QuorumClient(
-                clientSystem.getEnvironment(),
-                addresses.values().stream()
-                        .map(RatisConsensusLogTest::toRpcAddress)
-                        .toList());
-    }
-
-    @AfterEach
-    void stopNodes() throws IOException {
-        for (RaftTestNode node : nodes) {
-            node.stop();
-        }
-        clientSystem.close();
-        nodes.forEach(node -> assertThat(node.fatalErrors).isEmpty());
-    }
-
+class RatisConsensusLogTest extends QuorumFixture {
     @Test
     void keepsEntriesThroughSnapshotsPurgesAndRestarts() throws Exception {
         startQuorum();
@@ -388,129 +333,5 @@ class RatisConsensusLogTest {
         assertThat(node.fatalErrors.getFirst()).hasMessageContaining("has left the quorum");
         node.stop();
         nodes.remove(node);
-    }
-
-    private RaftTestNode createNode(int nodeId, SortedMap<Integer, Endpoint> raftAddresses) {
-        return new RaftTestNode(new RaftConfig(
-                nodeId,
-                directory.resolve("node-" + nodeId),
-                raftAddresses.get(nodeId),
-                raftAddresses,
-                ELECTION_TIMEOUT,
-                64,
-                1024));
-    }
-
-    private void startQuorum() throws Exception {
-        for (RaftTestNode node : nodes) {
-            node.format();
-        }
-        startNodes();
-        waitUntilAllNodesVote();
-    }
-
-    private void startNodes() throws IOException {
-        for (RaftTestNode node : nodes) {
-            node.start();
-        }
-    }
-
-    private void appendEntries(int count) throws InterruptedException {
-        for (int index = 0; index < count; index++) {
-            String entry = "entry-" + acknowledgedEntries.size();
-            waitUntil(() -> nodes.stream()
-                    .filter(RaftTestNode::isLeader)
-                    .anyMatch(leader -> leader.getLog()
-                            .appendEntry(entry.getBytes(StandardCharsets.UTF_8))
-                            .exceptionally(_ -> false)
-                            .join()));
-            acknowledgedEntries.add(entry);
-        }
-    }
-
-    private RaftTestNode waitForLeader() throws InterruptedException {
-        List<RaftTestNode> leaders = new ArrayList<>();
-        waitUntil(() ->
-                leaders.addAll(nodes.stream().filter(RaftTestNode::isLeader).toList()));
-        return leaders.getFirst();
-    }
-
-    private RaftTestNode findFollower() throws InterruptedException {
-        RaftTestNode leader = waitForLeader();
-        return nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
-    }
-
-    private void assertNoLeaderIsElected() throws InterruptedException {
-        Thread.sleep(ELECTION_TIMEOUT.multipliedBy(10));
-        assertThat(nodes).noneMatch(RaftTestNode::isLeader);
-    }
-
-    private void waitUntilAllNodesVote() throws InterruptedException {
-        waitUntil(() -> {
-            List<MemberReport> reports =
-                    nodes.stream().map(node -> node.getLog().createReport()).toList();
-            return nodes.stream().anyMatch(RaftTestNode::isLeader)
-                    && reports.stream()
-                            .allMatch(report -> (report.role() == Role.LEADER || report.role() == Role.FOLLOWER)
-                                    && report.previousMembers().isEmpty()
-                                    && reports.stream().allMatch(other -> report.hasVoter(other.peerId())));
-        });
-    }
-
-    /** An append that was repeated after an unknown outcome may appear twice. */
-    private void waitUntilAllNodesAgree() throws InterruptedException {
-        waitUntil(() -> nodes.stream()
-                .allMatch(node -> node.entries.stream().distinct().toList().equals(acknowledgedEntries)));
-    }
-
-    private void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new AssertionError("Timed out with "
-                        + nodes.stream()
-                                .map(node -> node.getLog() == null
-                                        ? "stopped"
-                                        : node.entries.size() + " entries, "
-                                                + node.getLog().createReport())
-                                .toList());
-            }
-            Thread.sleep(10);
-        }
-    }
-
-    private interface QuorumCall {
-        void run() throws IOException;
-    }
-
-    private static boolean succeeds(QuorumCall call) {
-        try {
-            call.run();
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
-    }
-
-    private static List<Path> listFiles(RaftTestNode node, String namePrefix) throws IOException {
-        try (Stream<Path> paths = Files.walk(node.config.dataDirectory())) {
-            return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix))
-                    .toList();
-        }
-    }
-
-    private static Endpoint toRpcAddress(Endpoint raftAddress) {
-        return new Endpoint(raftAddress.host(), raftAddress.port() - 1);
-    }
-
-    private static Endpoint findFreeAddress() {
-        while (true) {
-            try (ServerSocket socket =
-                    new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                return new Endpoint("127.0.0.1", socket.getLocalPort());
-            } catch (IOException e) {
-                // The port is in use; the next one is tried.
-            }
-        }
     }
 }
