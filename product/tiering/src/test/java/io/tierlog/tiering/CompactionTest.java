@@ -1,5 +1,6 @@
 package io.tierlog.tiering;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
@@ -14,11 +15,14 @@ import io.tierlog.metadata.CompactionState;
 import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.read.ColdReadConfig;
+import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.HistoryVerifier;
@@ -365,6 +369,77 @@ class CompactionTest {
         assertThat(batches)
                 .map(batch -> RecordBatches.getBaseTimestamp(batch, 0))
                 .containsExactly(timestamp, 1000L, timestamp, 1000L);
+    }
+
+    @Test
+    void omitsPurgedRecordsFromARewrittenObject() {
+        createFixture();
+        byte[] purgedValue = createRandomBytes(200);
+        appendRecords(MemoryRecords.withRecords(Compression.NONE, createRecord("purged", purgedValue)));
+        writeSegment("a=1", "b=1");
+        fixture.simulation.runFor(SETTLE_TIME);
+        fixture.deleteRecords(0, 1);
+        fixture.controller.decideRequest(new ControllerRequest.PurgeTopic(fixture.topicId));
+        assertThat(fixture.getRemoteLog(0).getRetainedStartOffset()).isEqualTo(1);
+        String sourceKey =
+                fixture.getChain(0).formatSegmentKey(fixture.listEntries(0).getFirst());
+
+        writeSegment("a=2");
+        fixture.simulation.runFor(SETTLE_TIME);
+
+        String key = fixture.getChain(0).formatSegmentKey(fixture.listEntries(0).getFirst());
+        assertThat(key).isNotEqualTo(sourceKey);
+        assertThat(ByteBufUtil.indexOf(
+                        Unpooled.wrappedBuffer(purgedValue),
+                        Unpooled.wrappedBuffer(fixture.store.getBucket().findObject(key))))
+                .as("position of the purged value in key=%s", key)
+                .isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedFailure("compact,delete keeps records for about twice a lowered retention")
+    void expiresARecordOnTimeAfterTheRetentionIsLowered() {
+        createFixture("cleanup.policy=compact,delete");
+        writeSegment("old=1", "hot=0");
+        fixture.simulation.runFor(Duration.ofSeconds(60));
+        writeSegment("hot=1", "hot=2");
+        assertRecordsAfter(Duration.ofSeconds(10), "old=1", "hot=2");
+
+        fixture.alterSettings("retention.ms=80000");
+        fixture.simulation.runFor(Duration.ofSeconds(25));
+
+        List<Entry> entries = readEntries();
+        assertPromise(() -> assertThat(entries).map(Entry::key).containsExactly("hot"));
+    }
+
+    @Test
+    void scrubberReportsNoDamageOfAnObjectThatIsReplacedDuringItsCheck() {
+        fixture = new TieringFixture(
+                1,
+                "events",
+                1,
+                TieringFixture.createTinyConfig(new ScrubConfig(4 << 10, Duration.ofSeconds(5))),
+                "cleanup.policy=compact",
+                "min.cleanable.dirty.ratio=0");
+        for (int index = 0; index < 20; index++) {
+            appendRecords(
+                    MemoryRecords.withRecords(Compression.NONE, createRecord("key-" + index, createRandomBytes(2000))));
+        }
+        closeSegment();
+        fixture.waitUntilUploaded();
+        fixture.simulation.runFor(SETTLE_TIME);
+        RemoteSegment source = fixture.listEntries(0).getFirst();
+
+        writeSegment("key-0=new");
+        fixture.simulation.runUntil(
+                () -> !fixture.listEntries(0).getFirst().equals(source));
+        // The fixture has no deletion job, which deletes a replaced object after 10 s.
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        fixture.store.getBucket().removeObject(fixture.getChain(0).formatSegmentKey(source));
+        fixture.simulation.runFor(Duration.ofMinutes(2));
+
+        checkVerification();
+        assertThat(fixture.leader.tiering.getStatus().damagedObjects()).isEmpty();
     }
 
     private void createLargeBatchFixture() {

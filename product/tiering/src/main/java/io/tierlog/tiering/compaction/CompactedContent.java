@@ -1,5 +1,7 @@
 package io.tierlog.tiering.compaction;
 
+import io.tierlog.storage.batch.StoredRecordReader;
+import java.util.BitSet;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.RemoteSegment;
@@ -16,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The unmarked records of consecutive segments as one object. It downloads as much as the next part needs. */
+/** The records of consecutive segments that are neither marked nor purged, as one object. It downloads as much as the next part needs. */
 final class CompactedContent implements CompactedUploads.Content {
     private static final int BATCHES_PER_CHUNK = 4;
 
@@ -111,10 +113,17 @@ final class CompactedContent implements CompactedUploads.Content {
 
     private void copyRecords(SourceSegment source, ByteBuf batches, int index, int firstRecordIndex)
             throws IOException {
-        batchBuilder.addBatch(
-                batches.slice(index, RecordBatches.getSizeBytes(batches, index)),
-                source.removedRecords.get(
-                        firstRecordIndex, firstRecordIndex + RecordBatches.getRecordCount(batches, index)));
+        BitSet removedRecords = source.removedRecords.get(
+                        firstRecordIndex, firstRecordIndex + RecordBatches.getRecordCount(batches, index));
+        long retainedStartOffset = chain.remoteLog().getRetainedStartOffset();
+        if (RecordBatches.getBaseOffset(batches, index) < retainedStartOffset) {
+            new StoredRecordReader().readBatch(batches, index, (recordIndex, offset) -> {
+                if (offset < retainedStartOffset) {
+                    removedRecords.set(recordIndex);
+                }
+            });
+        }
+        batchBuilder.addBatch(batches.slice(index, RecordBatches.getSizeBytes(batches, index)), removedRecords);
         if (encoder.getPendingBytes() > MAX_PENDING_BYTES) {
             throw new IOException("The rewritten records up to offset=%d exceed maxPendingBytes=%d"
                     .formatted(RecordBatches.getEndOffset(batches, index), MAX_PENDING_BYTES));

@@ -101,6 +101,11 @@ public final class StoreHealth {
                         && location.key().equals(key));
     }
 
+    /** Withdraws all damage of {@code key}, which the cluster no longer needs. */
+    public synchronized void withdrawDamage(String key) {
+        damageByLocation.keySet().removeIf(location -> location.key().equals(key));
+    }
+
     public synchronized List<String> getDamagedObjects() {
         long nowNanos = clock.getMonotonicNanos();
         damageByLocation.values().removeIf(damage -> nowNanos - damage.detectedNanos() > DAMAGE_EXPIRY_NANOS);

@@ -45,6 +45,7 @@ final class ObjectCheck {
         }
     }
 
+    private final StoreHealth health;
     private final ColdReads coldReads;
     private final ObjectRepair objectRepair;
     private final BlockCodec codec;
@@ -60,6 +61,7 @@ final class ObjectCheck {
 
     ObjectCheck(
             TieringInputs replica,
+            StoreHealth health,
             ColdReads coldReads,
             ObjectRepair objectRepair,
             BlockCodec codec,
@@ -70,6 +72,7 @@ final class ObjectCheck {
             LongAdder repairedObjectCount,
             Map<String, CompletableFuture<Progress>> runningChecks) {
         this.runningChecks = runningChecks;
+        this.health = health;
         this.coldReads = coldReads;
         this.objectRepair = objectRepair;
         this.codec = codec;
@@ -107,6 +110,27 @@ final class ObjectCheck {
                             : enqueueCheck(chain.formatSegmentKey(entry.get()), entry.get());
                 })
                 .exceptionallyCompose(error -> skipUnlessTransient(error, limitOffset));
+    }
+
+    /** Returns whether the chain has {@code key}, which starts at {@code startOffset}, and otherwise withdraws its damage. */
+    CompletableFuture<Boolean> confirmKey(String key, long startOffset) {
+        RemoteChain chain = replica.getChain();
+        if (chain.remoteLog().pages().stream().map(chain::formatPageKey).anyMatch(key::equals)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        PageReference page = chain.findPage(Math.max(startOffset, chain.remoteLog().getRetainedStartOffset()));
+        return (page == null
+                        ? CompletableFuture.completedFuture(chain.remoteLog().segments())
+                        : retryRead(page.endOffset(), () -> coldReads.loadPage(chain, page)))
+                .handle((entries, error) -> {
+                    // An unreadable page does not prove that the object has been replaced.
+                    boolean isCurrent = error != null
+                            || entries.stream().map(chain::formatSegmentKey).anyMatch(key::equals);
+                    if (!isCurrent) {
+                        health.withdrawDamage(key);
+                    }
+                    return isCurrent;
+                });
     }
 
     /** Downloads the page, because the cache would hide its damage. A damaged one is rewritten if the cache has its entries. */
@@ -171,7 +195,10 @@ final class ObjectCheck {
     private CompletableFuture<Progress> checkEntry(String key, RemoteSegment entry) {
         return verifyObject(key, entry)
                 .exceptionallyCompose(error -> StoreHealth.indicatesDamage(error) && isRetained(entry.endOffset())
-                        ? repairObject(key, entry, Futures.unwrapCause(error))
+                        ? confirmKey(key, entry.startOffset())
+                                .thenCompose(isCurrent -> isCurrent
+                                        ? repairObject(key, entry, Futures.unwrapCause(error))
+                                        : CompletableFuture.allOf())
                         : CompletableFuture.failedFuture(error))
                 .thenApply(_ -> new Progress(entry.endOffset()))
                 .exceptionallyCompose(error -> skipUnlessTransient(error, entry.endOffset()));

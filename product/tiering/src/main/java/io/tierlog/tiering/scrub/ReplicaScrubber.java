@@ -87,7 +87,9 @@ public final class ReplicaScrubber {
                 recheckNanosByKey.put(key, computeDeadlineNanos(config.getCheckDelay()));
                 long offset = Math.max(
                         parsedKey.upload().startOffset(), replica.getRemoteLog().getRetainedStartOffset());
-                return newObjectCheck.checkObject(offset, Long.MAX_VALUE);
+                return newObjectCheck
+                        .confirmKey(key, offset)
+                        .thenCompose(_ -> newObjectCheck.checkObject(offset, Long.MAX_VALUE));
             }
         }
         return replica.isEpochMarkerCommitted() ? recheckRecordedDamage() : null;

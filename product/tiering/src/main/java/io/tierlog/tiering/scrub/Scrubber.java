@@ -75,6 +75,7 @@ public final class Scrubber {
         Map<String, CompletableFuture<ObjectCheck.Progress>> runningChecks = new HashMap<>();
         Function<ReadPacer, ObjectCheck> createCheck = pacer -> new ObjectCheck(
                 replica,
+                health,
                 coldReads,
                 objectRepair,
                 codec,

@@ -1,0 +1,46 @@
+package io.tierlog.simulation.scenarios;
+
+import io.tierlog.simulation.fault.DeletionChanges;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.StoreCall;
+import io.tierlog.simulatedio.StoreFault;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** A segment PUT takes effect long after its timeout. */
+class LatePutScenariosTest extends SimulatedScenarioFixture {
+    private static final Duration PUT_DELAY = Duration.ofSeconds(45);
+
+    @RepeatedTest(3)
+    @ExpectedFailure("A late PUT puts a purged segment back")
+    void deletesAPurgedSegmentThatALatePutHasRestored() {
+        startCluster();
+        store.setLateApplyDelay(PUT_DELAY, PUT_DELAY);
+        AtomicReference<String> lateKey = new AtomicReference<>();
+        cluster.flushPartition(partitionId, false);
+        store.setFaultInjector(call -> call.operation() == StoreCall.Operation.PUT
+                        && call.key().endsWith(".segment")
+                        && lateKey.compareAndSet(null, call.key())
+                ? StoreFault.APPLY_LATE
+                : StoreFault.NONE);
+        // A large batch makes a multipart upload instead.
+        while (lateKey.get() == null) {
+            producer.produceBatches(1);
+            cluster.flushPartition(partitionId, false);
+        }
+
+        simulation.await(cluster.sendToController(new ControllerRequest.DeleteTopic(partitionId.topicId())));
+        simulation.await(DeletionChanges.sendPurge(cluster, partitionId.topicId()));
+        simulation.runUntil(() -> store.getBucket().findObject(lateKey.get()) == null);
+        simulation.runFor(Duration.ofMinutes(5));
+
+        assertPromise(() -> assertThat(store.getBucket().findObject(lateKey.get()) == null)
+                .as("key=%s is deleted", lateKey)
+                .isTrue());
+    }
+}
