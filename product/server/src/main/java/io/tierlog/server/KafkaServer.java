@@ -157,7 +157,10 @@ final class KafkaServer {
                 new ExportOperations(metadata, broker.getRetainedCopies(), environment.disk(), administrationWorker),
                 logService,
                 createDescriptions(metadata, logService),
-                new VerificationOperations(metadata, broker.getTiering().getVerifier()),
+                new VerificationOperations(
+                        metadata,
+                        broker.getTiering().getVerifier(),
+                        broker.getTiering().getTailUploader()),
                 administrationWorker);
     }
 

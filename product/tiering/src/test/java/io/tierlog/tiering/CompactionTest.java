@@ -431,8 +431,7 @@ class CompactionTest {
         RemoteSegment source = fixture.listEntries(0).getFirst();
 
         writeSegment("key-0=new");
-        fixture.simulation.runUntil(
-                () -> !fixture.listEntries(0).getFirst().equals(source));
+        fixture.simulation.runUntil(() -> !fixture.listEntries(0).getFirst().equals(source));
         // The fixture has no deletion job, which deletes a replaced object after 10 s.
         fixture.simulation.runFor(Duration.ofSeconds(10));
         fixture.store.getBucket().removeObject(fixture.getChain(0).formatSegmentKey(source));

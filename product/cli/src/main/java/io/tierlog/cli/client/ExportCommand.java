@@ -16,15 +16,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -37,7 +40,7 @@ import picocli.CommandLine.Option;
         name = "export",
         description = {
             "Print the records that 'partition recover' skipped or whose objects are damaged, from the brokers that have retained a copy.",
-            "They can include records that were never acknowledged. Exits with 1 if a copy is damaged and no other is intact."
+            "It omits aborted transactions, and warns of those without a marker. The records can include some that were never acknowledged. Exits with 1 if a copy is damaged and no other is intact."
         })
 @SuppressWarnings("NullAway.Init")
 public final class ExportCommand extends ClientCommand {
@@ -57,10 +60,15 @@ public final class ExportCommand extends ClientCommand {
     /** One broker's copy of a segment. */
     private record Copy(ClusterDescription.BrokerEntry broker, String name, RetainedFiles listing) {}
 
+    private interface BatchVisitor {
+        void visitBatch(RecordBatch batch) throws IOException;
+    }
+
     @Override
     protected void runCommand() throws IOException {
         OperatorClient client = createOperatorClient();
         Collection<List<Copy>> segments = listSegments(client);
+        TransactionOutcomes outcomes = readOutcomes(client, segments);
         int damagedSegmentCount = 0;
         var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
         try (var printer = new RecordPrinter(output, beginStreamedResult(), keySeparator, printPositions)) {
@@ -69,7 +77,13 @@ public final class ExportCommand extends ClientCommand {
                 Set<Long> printedBatchOffsets = new HashSet<>();
                 boolean hasIntactCopy = false;
                 for (Copy copy : copies) {
-                    hasIntactCopy |= exportCopy(client, copy, printedBatchOffsets, printer);
+                    BatchVisitor visitor = batch -> {
+                        if (printedBatchOffsets.add(batch.baseOffset())
+                                && !copy.listing().isInHistory(batch.baseOffset(), batch.partitionLeaderEpoch())) {
+                            exportBatch(batch, outcomes, printer);
+                        }
+                    };
+                    hasIntactCopy |= visitCopy(client, copy, visitor, this::printMessage);
                 }
                 damagedSegmentCount += hasIntactCopy ? 0 : 1;
             }
@@ -102,8 +116,21 @@ public final class ExportCommand extends ClientCommand {
         return copiesByName.values();
     }
 
-    /** Prints the intact batches of {@code copy} that are new, and returns whether all of it is intact. */
-    private boolean exportCopy(OperatorClient client, Copy copy, Set<Long> printedBatchOffsets, RecordPrinter printer)
+    /** Reads the copies of one broker after another, because a transaction can span segments. */
+    private TransactionOutcomes readOutcomes(OperatorClient client, Collection<List<Copy>> segments)
+            throws IOException {
+        TransactionOutcomes outcomes = new TransactionOutcomes();
+        for (Copy copy : segments.stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingInt(entry -> entry.broker().brokerId()))
+                .toList()) {
+            visitCopy(client, copy, outcomes::addBatch, _ -> {});
+        }
+        return outcomes;
+    }
+
+    /** Visits the intact batches of {@code copy}, and returns whether all of it is intact. */
+    private boolean visitCopy(OperatorClient client, Copy copy, BatchVisitor visitor, Consumer<String> warningSink)
             throws IOException {
         Path file = Files.createTempFile("tierlog-export-", ".log");
         long intactBytes = 0;
@@ -113,14 +140,11 @@ public final class ExportCommand extends ClientCommand {
                 for (RecordBatch batch : records.batches()) {
                     if (batch.isValid()) {
                         intactBytes += batch.sizeInBytes();
-                        if (printedBatchOffsets.add(batch.baseOffset())
-                                && !copy.listing().isInHistory(batch.baseOffset(), batch.partitionLeaderEpoch())) {
-                            printBatch(batch, printer);
-                        }
+                        visitor.visitBatch(batch);
                     }
                 }
             } catch (KafkaException e) {
-                printMessage("Warning: the rest of %s on broker %d is unreadable: %s"
+                warningSink.accept("Warning: the rest of %s on broker %d is unreadable: %s"
                         .formatted(copy.name(), copy.broker().brokerId(), e.getMessage()));
             }
             return intactBytes == Files.size(file);
@@ -140,7 +164,17 @@ public final class ExportCommand extends ClientCommand {
         } while (content.length > 0);
     }
 
-    private void printBatch(RecordBatch batch, RecordPrinter printer) throws IOException {
+    private void exportBatch(RecordBatch batch, TransactionOutcomes outcomes, RecordPrinter printer)
+            throws IOException {
+        ControlRecordType marker = outcomes.findMarker(batch);
+        if (batch.isControlBatch() || marker == ControlRecordType.ABORT) {
+            return;
+        }
+        if (batch.isTransactional() && marker == null) {
+            printMessage(
+                    "Warning: the offsets [%d, %d) belong to a transaction of producerId=%d whose marker no copy has, so it may be aborted"
+                            .formatted(batch.baseOffset(), batch.nextOffset(), batch.producerId()));
+        }
         for (Record record : batch) {
             printer.printRecord(new ConsumerRecord<>(
                     topic,

@@ -3,6 +3,7 @@ package io.tierlog.cli.recovery;
 import io.tierlog.cli.recovery.VerificationResult.DamageEntry;
 import io.tierlog.cli.recovery.VerificationResult.GapEntry;
 import io.tierlog.cli.support.CommandException;
+import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.Units;
@@ -11,6 +12,7 @@ import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.tiering.tail.StreamEnd;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
 import io.tierlog.tiering.verify.TailListing;
@@ -189,6 +191,15 @@ final class Verification {
                                 later.streamId(),
                                 later.startSequence(),
                                 Math.max(earlier.endSequence(), later.endSequence()))));
+        if (!rangesByStreamId.isEmpty()) {
+            // A listing cannot show that the newest objects of an open stream are missing.
+            for (StreamEnd end : ParallelCalls.applyToAll(brokers, this::fetchStreamEnd)) {
+                rangesByStreamId.computeIfPresent(
+                        end.streamId(),
+                        (streamId, range) -> new TailListing.Range(
+                                streamId, range.startSequence(), Math.max(range.endSequence(), end.endSequence())));
+            }
+        }
         Queue<OperatorRequest.VerifyTailObjects> requests = new ConcurrentLinkedQueue<>();
         for (TailListing.Range range : rangesByStreamId.values()) {
             for (long sequence = range.startSequence();
@@ -205,6 +216,17 @@ final class Verification {
         return tailDamage.stream()
                 .sorted(Comparator.comparing(TailReport.Damage::key))
                 .toList();
+    }
+
+    private StreamEnd fetchStreamEnd(Endpoint broker) {
+        try {
+            return client.sendRequest(broker, new OperatorRequest.DescribeTailStream());
+        } catch (IOException | RequestException failure) {
+            messageSink.accept(
+                    "Warning: the newest tail objects of the broker at %s may be missing unnoticed, because it does not answer: %s"
+                            .formatted(broker, FailureMessages.describeFailure(failure)));
+            return StreamEnd.NONE;
+        }
     }
 
     /** Steps keep no state on a broker, so one that fails is repeated on the next broker. */

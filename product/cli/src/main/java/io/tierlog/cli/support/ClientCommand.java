@@ -7,9 +7,15 @@ import io.tierlog.server.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -53,7 +59,9 @@ public abstract class ClientCommand extends BaseCommand {
                     NodeConfig.load(nodeConfigFile, System.getenv()).security()));
         }
         if (commandConfigFile != null) {
-            properties.putAll(TypedInput.readProperties("The --command-config file", commandConfigFile));
+            Map<String, String> settings = TypedInput.readProperties("The --command-config file", commandConfigFile);
+            settings.forEach(ClientCommand::checkLetterCase);
+            properties.putAll(settings);
         }
         String addresses = bootstrapServers != null
                 ? bootstrapServers
@@ -76,6 +84,25 @@ public abstract class ClientCommand extends BaseCommand {
             properties.putIfAbsent(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, API_TIMEOUT_MS);
         }
         return properties;
+    }
+
+    /** Kafka's clients ignore a key in another letter case, and fail on such a mechanism without naming it. */
+    private static void checkLetterCase(String key, String value) {
+        String lowercaseKey = key.toLowerCase(Locale.ROOT);
+        if (!key.equals(lowercaseKey)
+                && Stream.of(
+                                AdminClientConfig.configNames(),
+                                ConsumerConfig.configNames(),
+                                ProducerConfig.configNames())
+                        .anyMatch(names -> names.contains(lowercaseKey))) {
+            throw new CommandException(
+                    "The --command-config file has the key %s; write it as %s".formatted(key, lowercaseKey));
+        }
+        String uppercaseValue = value.toUpperCase(Locale.ROOT);
+        if (key.equals(SaslConfigs.SASL_MECHANISM) && !value.equals(uppercaseValue)) {
+            throw new CommandException("The --command-config file has %s=%s; write the mechanism as %s"
+                    .formatted(key, value, uppercaseValue));
+        }
     }
 
     protected final OperatorClient createOperatorClient() throws IOException {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads every record that was committed before the call. Repeats its requests while leadership moves. */
@@ -41,7 +42,7 @@ public final class ClusterFlusher {
     private record PendingPartition(PartitionId id, String name, int leaderId) {}
 
     private record Round(
-            int brokerId, FlushResult result, @Nullable String failure) {}
+            int brokerId, FlushResult result, @Nullable Exception failure) {}
 
     /** {@code topic} and {@code stopWrites} are those of {@link OperatorRequest.Flush}. */
     public ClusterFlusher(OperatorClient client, @Nullable String topic, boolean stopWrites) {
@@ -85,9 +86,19 @@ public final class ClusterFlusher {
         try {
             return client.sendRequest(new OperatorRequest.ConfirmSnapshot());
         } catch (IOException | RequestException failure) {
-            clusterFailure = ": " + FailureMessages.describeFailure(failure);
+            clusterFailure = ": " + describeRetriableFailure(failure);
             return false;
         }
+    }
+
+    /** Throws a {@link CommandException} if {@code failure} is a denied permission, which a retry would not change. */
+    private static String describeRetriableFailure(Exception failure) {
+        String message = FailureMessages.describeFailure(failure);
+        if (failure instanceof RequestException refusal
+                && refusal.getError().exception() instanceof AuthorizationException) {
+            throw new CommandException(message);
+        }
+        return message;
     }
 
     /** Sends one request to each leader of a pending partition, and returns whether none remains. */
@@ -96,7 +107,7 @@ public final class ClusterFlusher {
         try {
             cluster = client.sendRequest(new OperatorRequest.DescribeCluster());
         } catch (IOException | RequestException failure) {
-            clusterFailure = ": " + FailureMessages.describeFailure(failure);
+            clusterFailure = ": " + describeRetriableFailure(failure);
             return false;
         }
         clusterFailure = cluster.controllerReachable() ? "" : ": the controllers are unreachable";
@@ -127,8 +138,7 @@ public final class ClusterFlusher {
                     client.sendRequest(broker.address(), new OperatorRequest.Flush(topic, stopWrites, timeoutMs));
             return new Round(broker.brokerId(), result, null);
         } catch (IOException | RequestException failure) {
-            return new Round(
-                    broker.brokerId(), new FlushResult(List.of(), List.of()), FailureMessages.describeFailure(failure));
+            return new Round(broker.brokerId(), new FlushResult(List.of(), List.of()), failure);
         }
     }
 
@@ -137,7 +147,9 @@ public final class ClusterFlusher {
         round.result().failures().forEach(failure -> failureMessages.put(failure.partitionId(), failure.message()));
         for (PendingPartition partition : pendingPartitions) {
             if (round.failure() != null && partition.leaderId() == round.brokerId()) {
-                failureMessages.put(partition.id(), "broker " + round.brokerId() + ": " + round.failure());
+                failureMessages.put(
+                        partition.id(),
+                        "broker " + round.brokerId() + ": " + describeRetriableFailure(round.failure()));
             }
         }
     }

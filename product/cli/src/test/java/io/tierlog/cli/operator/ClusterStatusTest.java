@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.broker.control.ClockMonitor;
 import io.tierlog.broker.control.ControllerStatus;
+import io.tierlog.cli.client.GroupCommand;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration.Status;
@@ -17,10 +18,13 @@ import io.tierlog.server.status.ClusterStatus;
 import io.tierlog.tiering.TieringStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 class ClusterStatusTest {
     private static final UUID TOPIC_ID = new UUID(1, 1);
@@ -124,6 +128,43 @@ class ClusterStatusTest {
                 .extracting(ClusterStatus.Problem::action)
                 .asString()
                 .contains("enable-deletion");
+    }
+
+    @Test
+    void advisesOnlyExistingCommandsForFullGroupCapacity() {
+        BrokerDescription broker = describeBroker(0, false);
+        broker.metrics().put("group_state_usage_ratio", 0.99);
+        String action =
+                createStatus(true, Status.ACTIVE, broker).problems().getFirst().action();
+
+        List<String> advisedCommands = Pattern.compile("tierlog group (\\w+)")
+                .matcher(action)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+        Set<String> commands =
+                new CommandLine(GroupCommand.class).getSubcommands().keySet();
+
+        assertThat(action).contains("unused groups");
+        assertThat(advisedCommands).isSubsetOf(commands);
+    }
+
+    @Test
+    void allowsNoEmptyBrokerDirectoryWhileAnObjectIsDamaged() {
+        var tiering = new TieringStatus(0, 0, 10_000, 0, false, -1, null, -1, false, List.of("key"), 0);
+        List<BrokerEntry> brokers = List.of(
+                new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, Status.ACTIVE, null),
+                new BrokerEntry(2, new Endpoint("127.0.0.1", 9093), null, Status.FENCED, null));
+
+        ClusterStatus status = ClusterStatus.joinDescriptions(
+                new ClusterDescription(new UUID(2, 2), 0, NOW_MS, 0, 1, true, List.of(), brokers, List.of(), List.of()),
+                Map.of(
+                        1,
+                        new BrokerDescription(
+                                1, 20_000, 8000, tiering, List.of(), List.of(), List.of(), new TreeMap<>())),
+                Map.of());
+
+        assertThat(status.problems().getLast().action()).contains("Do not erase", "damaged object");
     }
 
     private static PartitionEntry createPartition(int index, int leaderId, boolean readOnly, Integer... isr) {

@@ -108,8 +108,11 @@ public final class AccessPolicy {
 
     /** Returns whether a user may read metrics and the status page. It takes as long as {@link #verifyPassword}. */
     public boolean allowsMonitoring(AccessControl access, String userName, String password, String host) {
-        return verifyPassword(access, userName, password)
-                && createPermissions(access, userName, host).allowsCluster(AclOperation.DESCRIBE);
+        if (!verifyPassword(access, userName, password)) {
+            recordFailedLogin(host, "Invalid user name or password on the HTTP port");
+            return false;
+        }
+        return createPermissions(access, userName, host).allowsCluster(AclOperation.DESCRIBE);
     }
 
     /** Sets the receiver of denied attempts, before the first client connects. */

@@ -22,11 +22,14 @@ final class AuthenticationHandler extends ChannelInboundHandlerAdapter {
     private static final String SCHEME = "Basic ";
 
     private final HttpServer.Authorizer authorizer;
+    private final FailedLogins failedLogins;
     private final Worker passwordWorker;
     private final boolean encrypted;
     private boolean requestReceived;
 
-    AuthenticationHandler(HttpServer.Authorizer authorizer, Worker passwordWorker, boolean encrypted) {
+    AuthenticationHandler(
+            HttpServer.Authorizer authorizer, FailedLogins failedLogins, Worker passwordWorker, boolean encrypted) {
+        this.failedLogins = failedLogins;
         this.passwordWorker = passwordWorker;
         this.authorizer = authorizer;
         this.encrypted = encrypted;
@@ -96,6 +99,10 @@ final class AuthenticationHandler extends ChannelInboundHandlerAdapter {
         } catch (IllegalArgumentException _) {
             return false;
         }
-        return fields.length == 2 && authorizer.allowsUser(fields[0], fields[1], host.getHostAddress());
+        boolean isAllowed = fields.length == 2 && authorizer.allowsUser(fields[0], fields[1], host.getHostAddress());
+        if (!isAllowed) {
+            failedLogins.recordFailure(host.getHostAddress());
+        }
+        return isAllowed;
     }
 }

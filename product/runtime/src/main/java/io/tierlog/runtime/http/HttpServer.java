@@ -48,6 +48,7 @@ public final class HttpServer {
 
     private final EventLoop loop;
     private final Worker passwordWorker;
+    private final FailedLogins failedLogins;
     private final HttpConnections connections;
     private final NodeSecurity security;
     private volatile Authorizer authorizer = (_, _, _) -> false;
@@ -59,6 +60,7 @@ public final class HttpServer {
         this.loop = environment.threads().createEventLoop("http");
         ThreadPriorities.moveToBackground(loop);
         this.passwordWorker = environment.threads().createWorker("http-password", 1, Threads.Priority.BACKGROUND);
+        this.failedLogins = new FailedLogins(environment.clock(), environment.metrics());
         this.connections = new HttpConnections(maxConnections);
         addRoute(
                 "/metrics",
@@ -148,7 +150,8 @@ public final class HttpServer {
                         new HttpObjectAggregator(0),
                         connections.addChannel(channel));
         if (security.secret() != null) {
-            channel.pipeline().addLast(new AuthenticationHandler(authorizer, passwordWorker, tls != null));
+            channel.pipeline()
+                    .addLast(new AuthenticationHandler(authorizer, failedLogins, passwordWorker, tls != null));
         }
         channel.pipeline().addLast(new RouteHandler(routes));
     }

@@ -70,6 +70,7 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
             case OperatorRequest.VerifyChain verify -> verification.verifyChain(verify);
             case OperatorRequest.InspectBucket inspect -> verification.inspectBucket(inspect);
             case OperatorRequest.ListTailObjects list -> verification.listTailObjects(list);
+            case OperatorRequest.DescribeTailStream _ -> verification.describeTailStream();
             case OperatorRequest.VerifyTailObjects verify -> verification.verifyTailObjects(verify);
             case OperatorRequest.VerifySnapshots _ -> verification.verifySnapshots();
             case OperatorRequest.ConfirmSnapshot _ ->

@@ -5,6 +5,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.tiering.OffsetLocation;
+import io.tierlog.tiering.tail.StreamEnd;
 import io.tierlog.tiering.verify.AuditObjectReader;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
@@ -50,6 +51,9 @@ public sealed interface OperatorRequest<R> {
 
     /** Compares the next page of the listing of the tail objects with the metadata log. Any broker answers it. */
     record ListTailObjects(@Nullable String continuationToken) implements OperatorRequest<TailListing> {}
+
+    /** Returns the end of the tail stream that the receiving broker writes. */
+    record DescribeTailStream() implements OperatorRequest<StreamEnd> {}
 
     /** Reads the first objects of {@code [startSequence, endSequence)} in a stream. Any broker answers it. */
     record VerifyTailObjects(long streamId, long startSequence, long endSequence)

@@ -6,6 +6,8 @@ import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.tiering.tail.StreamEnd;
+import io.tierlog.tiering.tail.TailUploader;
 import io.tierlog.tiering.verify.AuditObjectReader;
 import io.tierlog.tiering.verify.BucketReport;
 import io.tierlog.tiering.verify.ChainReport;
@@ -21,8 +23,10 @@ import org.apache.kafka.common.protocol.Errors;
 public final class VerificationOperations {
     private final ShardMetadata metadata;
     private final HistoryVerifier verifier;
+    private final TailUploader tailUploader;
 
-    public VerificationOperations(ShardMetadata metadata, HistoryVerifier verifier) {
+    public VerificationOperations(ShardMetadata metadata, HistoryVerifier verifier, TailUploader tailUploader) {
+        this.tailUploader = tailUploader;
         this.metadata = metadata;
         this.verifier = verifier;
     }
@@ -42,6 +46,10 @@ public final class VerificationOperations {
 
     CompletableFuture<TailListing> listTailObjects(OperatorRequest.ListTailObjects request) {
         return translateListingFailure(createTailStep().listObjects(request.continuationToken()));
+    }
+
+    CompletableFuture<StreamEnd> describeTailStream() {
+        return tailUploader.getStreamEnd();
     }
 
     CompletableFuture<TailReport> verifyTailObjects(OperatorRequest.VerifyTailObjects request) {

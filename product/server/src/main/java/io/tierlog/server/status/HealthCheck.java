@@ -31,16 +31,22 @@ final class HealthCheck {
 
     private final List<Topic> topics;
     private final boolean controllerReachable;
+    private final boolean hasDamagedObjects;
     private final List<Problem> problems = new ArrayList<>();
 
-    private HealthCheck(List<Topic> topics, boolean controllerReachable) {
+    private HealthCheck(List<Topic> topics, boolean controllerReachable, boolean hasDamagedObjects) {
+        this.hasDamagedObjects = hasDamagedObjects;
         this.controllerReachable = controllerReachable;
         this.topics = topics;
     }
 
     static List<Problem> findProblems(
             ClusterDescription cluster, List<Broker> brokers, Map<Integer, String> brokerErrors, List<Topic> topics) {
-        HealthCheck check = new HealthCheck(topics, cluster.controllerReachable());
+        boolean hasDamagedObjects = brokers.stream()
+                .map(Broker::usage)
+                .anyMatch(usage ->
+                        usage != null && !usage.tiering().damagedObjects().isEmpty());
+        HealthCheck check = new HealthCheck(topics, cluster.controllerReachable(), hasDamagedObjects);
         if (!cluster.controllerReachable()) {
             check.problems.add(new Problem(
                     "The controllers are unreachable or have no quorum, so this report may be outdated",
@@ -66,7 +72,13 @@ final class HealthCheck {
                             .formatted(cluster.disabledDeletionCount(), MetadataLimits.MAX_DISABLED_DELETION_COUNT),
                     "Run 'tierlog verify', then 'tierlog enable-deletion'."));
         }
-        cluster.controllers().forEach(controller -> check.checkController(controller));
+        long memberCount = cluster.controllers().stream()
+                .filter(controller -> controller.state() == ControllerStatus.State.ACTIVE
+                        || controller.state() == ControllerStatus.State.STANDBY)
+                .count();
+        boolean hasQuorum = cluster.controllerReachable()
+                && memberCount > cluster.controllers().size() / 2;
+        cluster.controllers().forEach(controller -> check.checkController(controller, hasQuorum));
         brokers.forEach(broker -> check.checkBroker(broker, brokerErrors.get(broker.brokerId())));
         cluster.readers().forEach(check::checkReader);
         return List.copyOf(check.problems);
@@ -102,27 +114,34 @@ final class HealthCheck {
                 + (names.size() > MAX_LISTED_PARTITION_COUNT ? ", ..." : "");
     }
 
-    /** Allows an empty directory only if a leader that answers is confirmed to hold every record of the broker's replicas. */
-    private String describeDiskAdvice(int brokerId) {
+    /**
+     * Allows an empty directory only if every partition has a confirmed leader that answers, and no object is known to be damaged.
+     * A broker can hold records of a partition that it is no longer assigned to.
+     */
+    private String describeDiskAdvice() {
         if (!controllerReachable) {
             return " with its disk. Do not erase it: without the controllers, nothing proves that other brokers hold its records.";
         }
         List<String> names =
-                listPartitionNames(partition -> partition.metadata().replicas().contains(brokerId)
-                        && (partition.metadata().readOnly() || partition.leaderReplica() == null));
-        return names.isEmpty()
-                ? "; an empty data directory is allowed."
-                : " with its disk. Do not erase it: it may hold the only copy of records of " + formatExamples(names)
-                        + ".";
+                listPartitionNames(partition -> partition.metadata().readOnly() || partition.leaderReplica() == null);
+        if (!names.isEmpty()) {
+            return " with its disk. Do not erase it: it may hold the only copy of records of " + formatExamples(names)
+                    + ".";
+        }
+        return hasDamagedObjects
+                ? " with its disk. Do not erase it: it may hold the only copy of the records of a damaged object."
+                : "; an empty data directory is allowed.";
     }
 
-    private void checkController(ControllerStatus controller) {
+    private void checkController(ControllerStatus controller, boolean hasQuorum) {
         String name = "The controller at " + controller.address();
         if (controller.state() == ControllerStatus.State.UNREACHABLE) {
-            problems.add(
-                    new Problem(
-                            name + " does not answer",
-                            "Start it again before you restart another controller; an empty data directory is allowed. If it was removed, take it out of the brokers' controllers setting."));
+            problems.add(new Problem(
+                    name + " does not answer",
+                    (hasQuorum
+                                    ? "Start it again before you restart another controller; an empty data directory is allowed."
+                                    : "Start it again with its disk. Do not erase it: a controller with an empty data directory can join only a running quorum.")
+                            + " If it was removed, take it out of the brokers' controllers setting."));
         } else if (controller.state() == ControllerStatus.State.HALTED) {
             problems.add(new Problem(name + " has halted: " + controller.haltReason(), "See docs/controllers.md."));
         } else if (controller.state() == ControllerStatus.State.WAITING) {
@@ -149,7 +168,7 @@ final class HealthCheck {
                                     : " is down at ")
                             + broker.address()
                             + (error == null ? "" : ": " + error),
-                    "Check its process and its log, and start it again" + describeDiskAdvice(broker.brokerId())));
+                    "Check its process and its log, and start it again" + describeDiskAdvice()));
             return;
         }
         checkDemotion(name, broker.demotionCause());
@@ -260,7 +279,7 @@ final class HealthCheck {
                     new Problem(
                             "%s has used %d%% of its capacity for consumer groups"
                                     .formatted(name, Math.round(100 * usage.groupUsageRatio())),
-                            "New groups cannot commit from 100% on. Delete unused groups with 'tierlog group delete', or lower offsets.retention.ms."));
+                            "New groups cannot commit from 100% on. Delete unused groups with 'kafka-consumer-groups.sh --delete', or lower offsets.retention.ms."));
         }
     }
 

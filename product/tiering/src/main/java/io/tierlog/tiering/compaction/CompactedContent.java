@@ -1,7 +1,5 @@
 package io.tierlog.tiering.compaction;
 
-import io.tierlog.storage.batch.StoredRecordReader;
-import java.util.BitSet;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.RemoteSegment;
@@ -9,9 +7,11 @@ import io.tierlog.objectformat.CompactedObjectEncoder;
 import io.tierlog.objectformat.SegmentCheck;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.storage.batch.BatchBuilder;
+import io.tierlog.storage.batch.StoredRecordReader;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.upload.CompactedUploads;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +114,7 @@ final class CompactedContent implements CompactedUploads.Content {
     private void copyRecords(SourceSegment source, ByteBuf batches, int index, int firstRecordIndex)
             throws IOException {
         BitSet removedRecords = source.removedRecords.get(
-                        firstRecordIndex, firstRecordIndex + RecordBatches.getRecordCount(batches, index));
+                firstRecordIndex, firstRecordIndex + RecordBatches.getRecordCount(batches, index));
         long retainedStartOffset = chain.remoteLog().getRetainedStartOffset();
         if (RecordBatches.getBaseOffset(batches, index) < retainedStartOffset) {
             new StoredRecordReader().readBatch(batches, index, (recordIndex, offset) -> {

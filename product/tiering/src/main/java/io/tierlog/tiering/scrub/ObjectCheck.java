@@ -118,7 +118,8 @@ final class ObjectCheck {
         if (chain.remoteLog().pages().stream().map(chain::formatPageKey).anyMatch(key::equals)) {
             return CompletableFuture.completedFuture(true);
         }
-        PageReference page = chain.findPage(Math.max(startOffset, chain.remoteLog().getRetainedStartOffset()));
+        PageReference page =
+                chain.findPage(Math.max(startOffset, chain.remoteLog().getRetainedStartOffset()));
         return (page == null
                         ? CompletableFuture.completedFuture(chain.remoteLog().segments())
                         : retryRead(page.endOffset(), () -> coldReads.loadPage(chain, page)))

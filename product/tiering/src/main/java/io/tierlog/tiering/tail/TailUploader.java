@@ -137,6 +137,15 @@ public final class TailUploader {
         loop.execute(() -> session.updateImage(image, brokerEpoch));
     }
 
+    /** Returns the objects that the store has confirmed in this broker's current stream. */
+    public CompletableFuture<StreamEnd> getStreamEnd() {
+        return Futures.startOn(loop, () -> {
+            StreamContents stream = session.findWritableStream();
+            return CompletableFuture.completedFuture(
+                    stream == null ? StreamEnd.NONE : new StreamEnd(stream.getStreamId(), stream.getNextSequence()));
+        });
+    }
+
     /** Returns the age of the oldest committed record of this broker's leaders that is not in the bucket, or 0. */
     public long computeRecoveryPointMs() {
         long nowNanos = clock.getMonotonicNanos();

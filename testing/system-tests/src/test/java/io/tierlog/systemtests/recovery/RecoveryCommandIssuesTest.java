@@ -20,10 +20,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs of {@code verify}, {@code partition export} and {@code restore}. */
+/** Edge cases of {@code verify}, {@code partition export} and {@code restore}. */
 class RecoveryCommandIssuesTest extends DiskSwapFixture {
     @Test
-    @ExpectedFailure("verify takes the end of an open tail stream from the listing")
     void failsVerificationWithoutTheNewestTailObjects() throws Exception {
         clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3).configs(Map.of("remote.ack.enable", "true")));
@@ -37,11 +36,10 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
 
         CommandResult result = cluster.runCommand("verify");
 
-        assertPromise(() -> result.requireExitCode(1));
+        result.requireExitCode(1);
     }
 
     @Test
-    @ExpectedFailure("partition export prints aborted records and transaction markers")
     void exportsOnlyCommittedRecords() throws Exception {
         startCluster(3);
         try (var producer = clients.createProducer(Map.of("transactional.id", "worker"))) {
@@ -74,8 +72,7 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
                 .lines()
                 .toList();
 
-        assertThat(lines).contains("committed");
-        assertPromise(() -> assertThat(lines).containsExactly("committed"));
+        assertThat(lines).containsExactly("committed");
     }
 
     @Test

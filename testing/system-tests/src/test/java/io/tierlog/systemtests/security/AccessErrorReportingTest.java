@@ -1,11 +1,9 @@
 package io.tierlog.systemtests.security;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.server.operator.OperatorRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.SecuredCluster;
@@ -18,7 +16,6 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -47,7 +44,6 @@ class AccessErrorReportingTest {
     }
 
     @Test
-    @ExpectedFailure("flush repeats an unauthorized request until its timeout")
     void flushFailsAtOnceWithoutItsPermission() throws Exception {
         secured.clients().createTopic(new NewTopic("events", 1, (short) 1));
         secured.createUser("monitor");
@@ -59,12 +55,11 @@ class AccessErrorReportingTest {
         CommandResult result =
                 runCommand(settings, "flush", "--timeout-seconds=5").requireExitCode(1);
 
-        assertPromise(() -> assertThat(result.stderr()).doesNotContain("within 5 s"));
+        assertThat(result.stderr()).containsIgnoringCase("alter").doesNotContain("within 5 s");
     }
 
     @Test
-    @ExpectedFailure("A wrong password on the HTTP port is neither logged nor counted")
-    void logsOrCountsAWrongPasswordOnTheHttpPort() throws Exception {
+    void logsAndCountsAWrongPasswordOnTheHttpPort() throws Exception {
         secured.createUser("scraper");
         Path logFile = CLUSTER.getDirectory().getNode(BROKER).getLogFile();
         int logLength = Files.readString(logFile).length();
@@ -82,35 +77,29 @@ class AccessErrorReportingTest {
                     .isEqualTo(401);
         }
 
-        assertPromise(() -> Conditions.waitUntil(
-                "the failed login is logged or counted",
-                Duration.ofSeconds(5),
+        Conditions.waitUntil(
+                "the failed login is logged and counted",
                 () -> countAuthenticationFailures() > failureCount
-                        || Files.readString(logFile).substring(logLength).contains("scraper")));
+                        && Files.readString(logFile)
+                                .substring(logLength)
+                                .contains("The HTTP login from host=127.0.0.1 failed"));
     }
 
     @Test
-    @ExpectedFailure("The error for a lowercase sasl.mechanism does not name the setting")
-    void acceptsOrNamesALowercaseMechanism() throws Exception {
+    void namesALowercaseMechanism() throws Exception {
         Map<String, String> settings = secured.createSettings(SecuredCluster.SUPER_USER_NAME, SecuredCluster.PASSWORD);
         settings.put("sasl.mechanism", "scram-sha-512");
 
-        assertSuccessOrError(runCommand(settings, "status"), "sasl.mechanism", "scram-sha-512");
+        assertThat(runCommand(settings, "status").requireExitCode(1).stderr())
+                .contains("sasl.mechanism", "scram-sha-512");
     }
 
     @Test
-    @ExpectedFailure("The error for a capitalized key in --command-config does not name the key")
-    void acceptsOrNamesACapitalizedKey() throws Exception {
+    void namesACapitalizedKey() throws Exception {
         Map<String, String> settings = secured.createSettings(SecuredCluster.SUPER_USER_NAME, SecuredCluster.PASSWORD);
         settings.put("Security.Protocol", settings.remove("security.protocol"));
 
-        assertSuccessOrError(runCommand(settings, "status"), "Security.Protocol");
-    }
-
-    private static void assertSuccessOrError(CommandResult result, String... expectedTexts) {
-        if (result.exitCode() != 0) {
-            assertPromise(() -> assertThat(result.stderr()).containsAnyOf(expectedTexts));
-        }
+        assertThat(runCommand(settings, "status").requireExitCode(1).stderr()).contains("Security.Protocol");
     }
 
     private static double countAuthenticationFailures() throws IOException {
@@ -118,7 +107,7 @@ class AccessErrorReportingTest {
                 .getOperatorClient()
                 .sendRequest(new OperatorRequest.DescribeBroker())
                 .metrics()
-                .get("client_authentication_failures_total");
+                .get("http_authentication_failures_total");
     }
 
     private CommandResult runCommand(Map<String, String> settings, String... arguments) throws Exception {

@@ -1,6 +1,5 @@
 package io.tierlog.cli.operator;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.broker.control.ControllerStatus;
@@ -11,18 +10,16 @@ import io.tierlog.server.operator.ClusterDescription.BrokerEntry;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 import io.tierlog.server.status.ClusterStatus;
-import io.tierlog.simulatedio.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which {@code status} allows the erasure of a directory that the cluster needs. */
-class StatusAdviceIssuesTest {
+/** {@code status} does not allow the erasure of a directory that the cluster needs. */
+class StatusAdviceTest {
     private static final String ERASURE_ADVICE = "an empty data directory is allowed";
 
     @Test
-    @ExpectedFailure("status allows an empty directory for a removed replica that may hold the last copy")
     void allowsNoEmptyBrokerDirectoryWhileAPartitionIsReadOnly() {
         BrokerEntry removedReplica =
                 new BrokerEntry(3, new Endpoint("127.0.0.1", 9094), null, BrokerRegistration.Status.FENCED, null);
@@ -49,11 +46,10 @@ class StatusAdviceIssuesTest {
                 List.of(removedReplica),
                 List.of(new TopicEntry("events", new UUID(1, 1), false, List.of(readOnlyPartition), null)));
 
-        assertPromise(() -> assertThat(actions).noneMatch(action -> action.contains(ERASURE_ADVICE)));
+        assertThat(actions).noneMatch(action -> action.contains(ERASURE_ADVICE));
     }
 
     @Test
-    @ExpectedFailure("status allows empty directories for two stopped controllers of three")
     void allowsNoEmptyControllerDirectoryWithoutAQuorum() {
         List<ControllerStatus> controllers = List.of(
                 new ControllerStatus(new Endpoint("127.0.0.1", 9242), ControllerStatus.State.UNREACHABLE, null, null),
@@ -63,7 +59,20 @@ class StatusAdviceIssuesTest {
 
         List<String> actions = listActions(false, controllers, List.of(), List.of());
 
-        assertPromise(() -> assertThat(actions).noneMatch(action -> action.contains(ERASURE_ADVICE)));
+        assertThat(actions).noneMatch(action -> action.contains(ERASURE_ADVICE));
+    }
+
+    @Test
+    void allowsAnEmptyControllerDirectoryWhileTheOthersHaveAQuorum() {
+        List<ControllerStatus> controllers = List.of(
+                new ControllerStatus(new Endpoint("127.0.0.1", 9242), ControllerStatus.State.UNREACHABLE, null, null),
+                new ControllerStatus(new Endpoint("127.0.0.1", 9245), ControllerStatus.State.STANDBY, null, null),
+                new ControllerStatus(new Endpoint("127.0.0.1", 9248), ControllerStatus.State.ACTIVE, null, null));
+
+        assertThat(listActions(true, controllers, List.of(), List.of()))
+                .singleElement()
+                .asString()
+                .contains(ERASURE_ADVICE);
     }
 
     private static List<String> listActions(
