@@ -70,7 +70,8 @@ final class ActiveController implements BucketJobs.Host {
     private final FailureDetector detector;
     private final ReaderRegistry readers;
     private final PropagationBarrier propagation;
-    private final ProposalQueue proposals;
+    private final RegistrationGuard registrationGuard;
+private final ProposalQueue proposals;
     private final LogReports logReports = new LogReports();
     private final SessionSynchronizer synchronizer;
     private final PeriodicDecisions periodicDecisions;
@@ -98,7 +99,8 @@ final class ActiveController implements BucketJobs.Host {
         this.detector = new FailureDetector(config, runningClock, this::getImage);
         this.readers = new ReaderRegistry(runningClock);
         this.propagation = new PropagationBarrier(detector, this::getImage);
-        this.proposals = new ProposalQueue(
+        this.registrationGuard = new RegistrationGuard(config, detector, this::getImage, loop);
+this.proposals = new ProposalQueue(
                 log,
                 owner::getState,
                 config.maxProposalsPerEntry(),
@@ -229,7 +231,7 @@ final class ActiveController implements BucketJobs.Host {
                 periodicDecisions.checkBrokers(getImage());
             }
             case BrokerMessage.Register register ->
-                proposeInSession(session, Priority.FAILOVER, entry -> decideRegistration(entry, session, register));
+                registrationGuard.admitRegistration(session, register.start(), () -> proposeInSession(session, Priority.FAILOVER, entry -> decideRegistration(entry, session, register)));
             case BrokerMessage.Request(long requestId, ControllerRequest.ReportCommittedLogs report) -> {
                 // The reports of all brokers share the entry of the next tick.
                 logReports.addCommittedLogs(report);

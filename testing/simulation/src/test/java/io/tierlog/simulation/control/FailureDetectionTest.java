@@ -104,11 +104,29 @@ class FailureDetectionTest {
     }
 
     @Test
+    void refusesASecondProcessWithTheIdOfARunningBroker() {
+        long initialEpoch = cluster.brokers.get(1).brokerEpoch;
+        SimulatedNode duplicate = simulation.createNode("duplicate");
+        cluster.brokers.get(1).node.allowFatalErrors(_ -> true);
+        cluster.startBroker(1, duplicate);
+        duplicate.allowFatalErrors(_ -> true);
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getImage().getBroker(1).brokerEpoch()).isEqualTo(initialEpoch);
+        assertThat(duplicate.getFatalErrors())
+                .singleElement()
+                .satisfies(error -> assertThat(error).hasMessageContaining("is running at"));
+        assertNobodyWasFenced(cluster);
+    }
+
+    @Test
     void stopsOnlyTheSupersededProcessOfDuplicateBrokerId() {
         SimulatedNode first = cluster.brokers.get(1).node;
         long initialEpoch = cluster.brokers.get(1).brokerEpoch;
         first.allowFatalErrors(_ -> true);
+        simulation.getNetwork().isolate(first);
         cluster.brokers.put(1, cluster.startBroker(1, simulation.createNode("duplicate")));
+        simulation.runFor(Duration.ofSeconds(5));
+        simulation.getNetwork().healAll();
         simulation.runFor(Duration.ofSeconds(20));
         assertThat(first.getFatalErrors())
                 .singleElement()
