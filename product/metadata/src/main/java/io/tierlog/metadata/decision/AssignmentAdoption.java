@@ -69,7 +69,8 @@ final class AssignmentAdoption {
                 .filter(origin -> origin.generation() < latestGeneration)
                 .toList();
         Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
-        topics.forEach(topic -> adoptTopic(topic, changedStates));
+        topics.forEach(this::releaseOutdatedName);
+topics.forEach(topic -> adoptTopic(topic, changedStates));
         topics.stream()
                 .filter(topic -> !TopicPolicy.selectPolicy(topic.name()).internal())
                 .forEach(this::adoptDeletions);
@@ -113,6 +114,18 @@ final class AssignmentAdoption {
             }
         }
         return List.copyOf(origins.values());
+    }
+
+    /** Hides a topic that was deleted after the snapshot, before it can be elected. If it was undeleted too, {@link #adoptTopic} renames it. */
+    private void releaseOutdatedName(TopicAssignment assignment) {
+        Topic topic = entry.getImage().getTopic(assignment.topicId());
+        if (topic != null
+                && !topic.isDeleted()
+                && !topic.name().equals(assignment.name())
+                && !topic.name().equals(RestoredTopicName.formatName(topic.topicId()))
+                && isUnused(topic)) {
+            new DeletionDecisions(entry).hideTopic(topic);
+        }
     }
 
     /** Creates what is missing of {@code assignment}, and adds the states that must be replaced to {@code changedStates}. */

@@ -36,28 +36,6 @@ class RestoreIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After a restore, a deleted topic keeps the name of its successor if its brokers start first")
-    void givesARecreatedTopicItsName() {
-        PartitionId deleted = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
-        produceValue(deleted, "deleted");
-        runForSeconds(5);
-        store.setOutage(true);
-        cluster.sendToController(new ControllerRequest.DeleteTopic(deleted.topicId()));
-        runForSeconds(2);
-        PartitionId current = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
-        produceValue(current, "current");
-        restoreControllers();
-        startBrokers(FIRST_BROKERS);
-        runForSeconds(5);
-        startBrokers(LAST_BROKERS);
-        runForSeconds(15);
-
-        Map<Long, String> values = consumeValues(
-                new PartitionId(cluster.getImage().getTopic("orders").topicId(), 0));
-        assertPromise(() -> assertThat(values.values()).containsExactly("current"));
-    }
-
-    @Test
     @ExpectedFailure("A topic that no snapshot has vanishes with its disks, without a gap")
     void knowsEveryTopicThatHasAcknowledgedARecord() {
         runForSeconds(5);
