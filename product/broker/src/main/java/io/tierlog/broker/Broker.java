@@ -90,6 +90,7 @@ public final class Broker {
                         config.heapBytes()),
                 this::distributeImage,
                 this::awaitQueuedImages,
+                this::queryLog,
                 this::distributeAssignments);
         this.bucket = new IdentifiedBucket(objectStore, environment.fatalErrorHandler());
         this.tiering =
@@ -255,6 +256,13 @@ public final class Broker {
                 .map(shard -> shard.callOnShard(
                         () -> storage.getLogStore(shard.getIndex()).writeCheckpoint()))
                 .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private CompletableFuture<Boolean> queryLog(PartitionId partitionId) {
+        int index = partitionId.getShardIndex(shards.size());
+        return shards.get(index)
+                .callOnShard(() -> CompletableFuture.completedFuture(
+                        storage.getLogStore(index).hasLog(partitionId)));
     }
 
     private void distributeAssignments(Map<PartitionId, List<Integer>> storedReplicas) {

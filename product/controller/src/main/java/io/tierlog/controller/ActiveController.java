@@ -1,5 +1,6 @@
 package io.tierlog.controller;
 
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.EventLoop;
@@ -71,7 +72,8 @@ final class ActiveController implements BucketJobs.Host {
     private final ReaderRegistry readers;
     private final PropagationBarrier propagation;
     private final RegistrationGuard registrationGuard;
-private final ProposalQueue proposals;
+    private final LogSurveys surveys;
+    private final ProposalQueue proposals;
     private final LogReports logReports = new LogReports();
     private final SessionSynchronizer synchronizer;
     private final PeriodicDecisions periodicDecisions;
@@ -100,7 +102,8 @@ private final ProposalQueue proposals;
         this.readers = new ReaderRegistry(runningClock);
         this.propagation = new PropagationBarrier(detector, this::getImage);
         this.registrationGuard = new RegistrationGuard(config, detector, this::getImage, loop);
-this.proposals = new ProposalQueue(
+        this.surveys = new LogSurveys(detector, this::getImage, loop);
+        this.proposals = new ProposalQueue(
                 log,
                 owner::getState,
                 config.maxProposalsPerEntry(),
@@ -231,7 +234,11 @@ this.proposals = new ProposalQueue(
                 periodicDecisions.checkBrokers(getImage());
             }
             case BrokerMessage.Register register ->
-                registrationGuard.admitRegistration(session, register.start(), () -> proposeInSession(session, Priority.FAILOVER, entry -> decideRegistration(entry, session, register)));
+                registrationGuard.admitRegistration(
+                        session,
+                        register.start(),
+                        () -> proposeInSession(
+                                session, Priority.FAILOVER, entry -> decideRegistration(entry, session, register)));
             case BrokerMessage.Request(long requestId, ControllerRequest.ReportCommittedLogs report) -> {
                 // The reports of all brokers share the entry of the next tick.
                 logReports.addCommittedLogs(report);
@@ -243,6 +250,7 @@ this.proposals = new ProposalQueue(
                 session.recordConfirmation(round);
                 propagation.releaseReplies();
             }
+            case BrokerMessage.LogQueryAnswer answer -> surveys.recordAnswer(session, answer);
             case BrokerMessage.ReaderHeartbeat(ReaderRegistration reader) -> readers.recordHeartbeat(session, reader);
             case BrokerMessage.Hello _, BrokerMessage.ReaderHello _ -> session.close(false);
         }
@@ -311,13 +319,26 @@ this.proposals = new ProposalQueue(
     }
 
     private void handleRequest(BrokerSession session, BrokerMessage.Request request) {
+        PartitionId partitionId = LogSurveys.findSurveyedPartition(request.request());
+        if (partitionId == null) {
+            prepareRequest(session, request, _ -> {});
+        } else {
+            surveys.startSurvey(
+                    partitionId,
+                    answers -> prepareRequest(
+                            session, request, image -> logReports.applySurvey(image, partitionId, answers)));
+        }
+    }
+
+    private void prepareRequest(
+            BrokerSession session, BrokerMessage.Request request, Consumer<MetadataImage> beforeDecision) {
         CompletableFuture<Void> preparation = Objects.requireNonNull(bucketJobs).prepareRequest(request.request());
         if (preparation == null) {
-            proposeRequest(session, request);
+            proposeRequest(session, request, beforeDecision);
         } else {
             loop.handleCompletion(
                     preparation,
-                    _ -> proposeRequest(session, request),
+                    _ -> proposeRequest(session, request, beforeDecision),
                     error -> session.sendMessage(new ControllerMessage.Rejection(
                             request.requestId(),
                             Errors.KAFKA_STORAGE_ERROR.code(),
@@ -325,8 +346,10 @@ this.proposals = new ProposalQueue(
         }
     }
 
-    private void proposeRequest(BrokerSession session, BrokerMessage.Request request) {
+    private void proposeRequest(
+            BrokerSession session, BrokerMessage.Request request, Consumer<MetadataImage> beforeDecision) {
         proposeInSession(session, selectPriority(request.request()), entry -> {
+            beforeDecision.accept(entry.getImage());
             Runnable reply = decideRequest(entry, session, request);
             return () -> propagation.submitReply(session, request.request(), reply);
         });

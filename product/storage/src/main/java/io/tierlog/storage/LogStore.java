@@ -9,6 +9,8 @@ public interface LogStore {
     /** Returns the existing logs in partition order. */
     List<LocalLog> getLogs();
 
+    boolean hasLog(PartitionId partitionId);
+
     /** Returns the log of a partition, and creates an empty one if none exists. This costs no disk call and no sync. */
     LocalLog openLog(PartitionId partitionId);
 

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class MetadataClient implements ControllerClient {
     private final MetadataClientConfig config;
     private final Listener listener;
     private final Supplier<CompletableFuture<?>> imageBarrier;
+    private final Function<PartitionId, CompletableFuture<Boolean>> logQuery;
     private final EventLoop loop;
     private final UUID startId;
     private final PositionFile positionFile;
@@ -92,6 +94,7 @@ public final class MetadataClient implements ControllerClient {
      * Creates a client that is not yet connected.
      *
      * @param imageBarrier returns a future that completes when the images that {@code listener} has received are in force
+     * @param logQuery returns whether this broker has a log of a partition
      * @param assignmentListener receives the replicas of this broker's partitions, as its disk has them
      */
     public MetadataClient(
@@ -99,11 +102,13 @@ public final class MetadataClient implements ControllerClient {
             MetadataClientConfig config,
             Listener listener,
             Supplier<CompletableFuture<?>> imageBarrier,
+            Function<PartitionId, CompletableFuture<Boolean>> logQuery,
             Consumer<Map<PartitionId, List<Integer>>> assignmentListener) {
         this.environment = environment;
         this.config = config;
         this.listener = listener;
         this.imageBarrier = imageBarrier;
+        this.logQuery = logQuery;
         this.loop = environment.threads().createEventLoop("metadata-client");
         this.startId = environment.generateId();
         this.positionFile = new PositionFile(environment, loop, config.dataDirectory());
@@ -277,7 +282,13 @@ public final class MetadataClient implements ControllerClient {
                 }
             }
             case ControllerMessage.Synchronized _ -> handleSynchronized(link);
-            case ControllerMessage.ConfirmImage(long round) -> confirmImage(link, round);
+            case ControllerMessage.ConfirmImage(long round) ->
+                sendAnswer(link, imageBarrier.get().thenApply(_ -> new BrokerMessage.ImageConfirmed(round)));
+            case ControllerMessage.QueryLog(long surveyId, PartitionId partitionId) ->
+                sendAnswer(
+                        link,
+                        logQuery.apply(partitionId)
+                                .thenApply(hasLog -> new BrokerMessage.LogQueryAnswer(surveyId, hasLog)));
             case ControllerMessage.ReaderList list -> readers = list.readers();
             case ControllerMessage.RegistrationRefused(String reason) ->
                 stopBroker("The controller refused the registration: " + reason);
@@ -290,13 +301,14 @@ public final class MetadataClient implements ControllerClient {
         }
     }
 
-    private void confirmImage(ControllerLink link, long round) {
+    /** Sends {@code answer} when it completes, unless the session has ended. */
+    private void sendAnswer(ControllerLink link, CompletableFuture<BrokerMessage> answer) {
         long currentSessionNumber = sessionNumber;
         loop.handleCompletion(
-                imageBarrier.get(),
-                _ -> {
+                answer,
+                message -> {
                     if (link.equals(sessionLink) && sessionNumber == currentSessionNumber) {
-                        link.sendMessage(new BrokerMessage.ImageConfirmed(round));
+                        link.sendMessage(message);
                     }
                 },
                 environment.fatalErrorHandler());

@@ -213,7 +213,8 @@ public final class ReaderClient implements ControllerClient {
                 requests.attachSession(link);
                 joinNextBarrier();
             }
-            case ControllerMessage.ConfirmImage _ -> throw new IOException("it sent ConfirmImage to a reader");
+            case ControllerMessage.ConfirmImage _, ControllerMessage.QueryLog _ ->
+                throw new IOException("it sent " + message + " to a reader");
             case ControllerMessage.ReaderList list -> {
                 readers = list.readers();
                 publishMetadata();

@@ -16,7 +16,6 @@ import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -50,7 +49,7 @@ public final class BucketJobs {
     private final TailDeletionJob tailDeletionJob;
     private final AbortedUploadSearch abortedUploadSearch;
     private final GenerationCheck generationCheck;
-    private final ReportWindow reportWindow;
+
     private final Host host;
 
     /** Creates the jobs; {@code loop} drops its tasks when the leadership ends, which stops them. */
@@ -96,7 +95,7 @@ public final class BucketJobs {
                 generationCheck,
                 publisher,
                 () -> new Backoff(Duration.ofMillis(20), Duration.ofMillis(200), environment.random()));
-        this.reportWindow = new ReportWindow(loop);
+
         this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
 
@@ -122,17 +121,10 @@ public final class BucketJobs {
         return switch (request) {
             case ControllerRequest.Attributed<?> attributed -> prepareRequest(attributed.request());
             case ControllerRequest.ConfirmSnapshot _ -> publisher.awaitRequiredChanges();
-            case ControllerRequest.DescribeCopies describe -> prepareRecovery(describe.partitionId());
-            case ControllerRequest.RecoverPartition recover -> prepareRecovery(recover.partitionId());
+            case ControllerRequest.DescribeCopies describe -> searchBucket(describe.partitionId());
+            case ControllerRequest.RecoverPartition recover -> searchBucket(recover.partitionId());
             default -> null;
         };
-    }
-
-    private @Nullable CompletableFuture<Void> prepareRecovery(PartitionId partitionId) {
-        CompletableFuture<Void> reports = reportWindow.awaitReports(host.getImage(), partitionId);
-        return reports == null
-                ? searchBucket(partitionId)
-                : reports.thenCompose(_ -> Objects.requireNonNullElse(searchBucket(partitionId), reports));
     }
 
     private @Nullable CompletableFuture<Void> searchBucket(PartitionId partitionId) {

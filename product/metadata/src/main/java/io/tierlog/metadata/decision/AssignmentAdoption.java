@@ -70,7 +70,7 @@ final class AssignmentAdoption {
                 .toList();
         Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
         topics.forEach(this::releaseOutdatedName);
-topics.forEach(topic -> adoptTopic(topic, changedStates));
+        topics.forEach(topic -> adoptTopic(topic, changedStates));
         topics.stream()
                 .filter(topic -> !TopicPolicy.selectPolicy(topic.name()).internal())
                 .forEach(this::adoptDeletions);

@@ -1,6 +1,7 @@
 package io.tierlog.metadata.decision;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
@@ -30,6 +31,31 @@ public final class LogReports {
 
     /** In the order of arrival, so that no partition is starved by {@link #MAX_EPOCHS_PER_ENTRY}. */
     private final SequencedMap<PartitionId, CommittedLog> committedLogs = new LinkedHashMap<>();
+
+    /** The brokers that may have a log of the partition of the latest survey. */
+    private Map<PartitionId, List<Integer>> possibleHolderIds = Map.of();
+
+    /**
+     * Prepares one decision of a recovery. An active broker without an answer may have ended, so its report is dropped.
+     *
+     * @param answers whether each process has a log of the partition, by start id
+     */
+    public void applySurvey(MetadataImage image, PartitionId partitionId, Map<UUID, Boolean> answers) {
+        List<Integer> brokerIds = new ArrayList<>();
+        for (BrokerRegistration broker : image.brokers().values()) {
+            if (answers.getOrDefault(broker.startId(), true)) {
+                brokerIds.add(broker.brokerId());
+            }
+            if (!answers.containsKey(broker.startId())) {
+                reports.getOrDefault(partitionId, new TreeMap<>()).remove(broker.brokerId());
+            }
+        }
+        possibleHolderIds = Map.of(partitionId, brokerIds);
+    }
+
+    List<Integer> listPossibleHolders(PartitionId partitionId) {
+        return possibleHolderIds.getOrDefault(partitionId, List.of());
+    }
 
     public void addCommittedLogs(ControllerRequest.ReportCommittedLogs report) {
         report.entries()

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -61,13 +62,17 @@ final class RecoveryDecisions {
                 .map(report -> describeLog(report, remoteEndOffset, lastEpoch))
                 .toList();
         List<Integer> runningReplicas = entry.filterActiveBrokers(state.replicas());
+        List<Integer> reporterIds = entry.filterActiveBrokers(Stream.concat(
+                        state.replicas().stream(),
+                        entry.getInputs().logReports().listPossibleHolders(partitionId).stream())
+                .distinct()
+                .toList());
         return new PartitionCopies(
                 remoteEndOffset,
                 DetachedSegments.findEndOffset(partition.remoteLog()),
                 committedEndOffset,
                 copies,
-                removeIds(
-                        runningReplicas, copies.stream().map(LogCopy::brokerId).toList()),
+                removeIds(reporterIds, copies.stream().map(LogCopy::brokerId).toList()),
                 removeIds(state.replicas(), runningReplicas),
                 entry.getImage().tail().listSealedExtents(partitionId),
                 DetachedSegments.listHoles(partition.remoteLog()),

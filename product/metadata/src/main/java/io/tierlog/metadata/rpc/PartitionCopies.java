@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param objectEndOffset the end of the last object in the bucket, also of one that is not committed
  * @param committedEndOffset a lower bound of what was committed
  * @param copies the reported logs, the one that a recovery would keep first
- * @param pendingBrokerIds the running replicas that have not reported yet
+ * @param pendingBrokerIds the running brokers that may have a log, and have not reported it yet
  * @param unreachableBrokerIds the replicas whose brokers do not run
  * @param tailExtents what the tail objects hold, in the order of the start offsets
  * @param segmentHoles the offsets between {@code remoteEndOffset} and {@code objectEndOffset} that no readable segment has

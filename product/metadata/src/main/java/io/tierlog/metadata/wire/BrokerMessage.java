@@ -53,5 +53,8 @@ public sealed interface BrokerMessage {
     /** Answers {@link ControllerMessage.ConfirmImage}. */
     record ImageConfirmed(long round) implements BrokerMessage {}
 
+    /** Answers {@link ControllerMessage.QueryLog}. */
+    record LogQueryAnswer(long surveyId, boolean hasLog) implements BrokerMessage {}
+
     record Request(long requestId, ControllerRequest<?> request) implements BrokerMessage {}
 }

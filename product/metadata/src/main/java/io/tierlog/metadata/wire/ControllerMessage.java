@@ -1,5 +1,6 @@
 package io.tierlog.metadata.wire;
 
+import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.codec.MetadataCodec;
 import java.util.List;
@@ -40,6 +41,9 @@ public sealed interface ControllerMessage {
 
     /** The broker answers once each event loop that serves clients has applied the deltas that precede this message. */
     record ConfirmImage(long round) implements ControllerMessage {}
+
+    /** The broker answers whether it has a log of the partition, assigned or not. */
+    record QueryLog(long surveyId, PartitionId partitionId) implements ControllerMessage {}
 
     record RegistrationRefused(String message) implements ControllerMessage {}
 

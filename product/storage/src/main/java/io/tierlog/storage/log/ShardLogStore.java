@@ -212,6 +212,11 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     }
 
     @Override
+    public boolean hasLog(PartitionId partitionId) {
+        return logs.containsKey(partitionId);
+    }
+
+    @Override
     public LocalLog openLog(PartitionId partitionId) {
         return logs.computeIfAbsent(partitionId, _ -> createLog(DiskLocalLog.NO_LOG_ID, createState(partitionId)));
     }

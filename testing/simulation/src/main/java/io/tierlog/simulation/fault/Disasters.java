@@ -2,7 +2,6 @@ package io.tierlog.simulation.fault;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
-import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.SimulatedDisk;
@@ -19,12 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -50,8 +46,6 @@ public final class Disasters {
     private final FaultInjector faults;
     private final Operator operator;
     private final AdminChanges adminChanges;
-    /** The processes that ran on disks which have been changed since. */
-    private final Set<UUID> endedStartIds = new HashSet<>();
 
     public Disasters(SimulatedCluster cluster, InvariantChecker checker, Workload workload, FaultInjector faults) {
         this.cluster = cluster;
@@ -244,10 +238,7 @@ public final class Disasters {
                 brokers.stream().map(SimulatedBroker::getBrokerId).toList());
         brokers.forEach(broker -> broker.getNode().losePower());
         survivalCheck.destroyDisks(() -> brokers.forEach(change));
-        brokers.stream()
-                .map(broker -> cluster.getImage().getBroker(broker.getBrokerId()))
-                .filter(Objects::nonNull)
-                .forEach(registration -> endedStartIds.add(registration.startId()));
+
         brokers.forEach(broker -> faults.getTimer().runLater(broker::startBroker));
     }
 
@@ -285,12 +276,6 @@ public final class Disasters {
     }
 
     private CompletableFuture<?> sendRecoveries(boolean withoutUnreachableReplicas) {
-        // An operator who has just changed a disk waits until the cluster no longer shows the report of the former one.
-        if (cluster.getImage().brokers().values().stream()
-                .anyMatch(broker -> broker.status() == BrokerRegistration.Status.ACTIVE
-                        && endedStartIds.contains(broker.startId()))) {
-            return CompletableFuture.completedFuture(null);
-        }
         return CompletableFuture.allOf(workload.getExistingPartitions().stream()
                 .filter(partitionId -> !isWritable(partitionId))
                 .map(partitionId -> operator.sendRecovery(partitionId, withoutUnreachableReplicas))

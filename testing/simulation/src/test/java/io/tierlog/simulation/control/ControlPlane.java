@@ -129,6 +129,7 @@ final class ControlPlane {
                 config,
                 (image, _, brokerEpoch) -> broker.recordImage(image, brokerEpoch),
                 () -> CompletableFuture.completedFuture(null),
+                _ -> CompletableFuture.completedFuture(false),
                 _ -> {});
         broker.client.start();
         return broker;

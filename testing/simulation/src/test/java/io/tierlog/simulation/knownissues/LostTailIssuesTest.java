@@ -118,7 +118,6 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A recovery waits only 700 ms for the report of a removed replica")
     void recoversTheLogOfARemovedReplicaThatReportsLate() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         refuseStoreCalls(call -> call.sizeBytes() > 0 && !call.key().startsWith("metadata/"));
@@ -144,9 +143,9 @@ class LostTailIssuesTest extends KnownIssueFixture {
         }
 
         Map<Long, String> values = consumeValues(orders);
-        assertPromise(() -> assertThat(values)
+        assertThat(values)
                 .as("records, with gaps=%s", getRemoteLog(orders).gaps())
-                .containsValue(VALUE));
+                .containsValue(VALUE);
     }
 
     @Test

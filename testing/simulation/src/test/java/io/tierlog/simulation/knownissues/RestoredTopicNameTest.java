@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.simulatedio.SimulatedNode;
-import java.time.Duration;
 import java.util.Collection;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +47,7 @@ class RestoredTopicNameTest extends KnownIssueFixture {
     }
 
     private Collection<String> consumeTopic(String name) {
-        return consumeValues(new PartitionId(cluster.getImage().getTopic(name).topicId(), 0)).values();
+        return consumeValues(new PartitionId(cluster.getImage().getTopic(name).topicId(), 0))
+                .values();
     }
 }

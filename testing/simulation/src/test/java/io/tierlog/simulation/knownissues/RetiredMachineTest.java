@@ -15,8 +15,9 @@ class RetiredMachineTest extends KnownIssueFixture {
     @ValueSource(booleans = {false, true})
     void keepsTheRegistrationOfARunningReplacement(boolean changesActiveController) {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
-        List<SimulatedBroker> retiredBrokers =
-                FIRST_BROKERS.stream().map(id -> cluster.getBroker(id).createReplacement()).toList();
+        List<SimulatedBroker> retiredBrokers = FIRST_BROKERS.stream()
+                .map(id -> cluster.getBroker(id).createReplacement())
+                .toList();
         for (SimulatedBroker retired : retiredBrokers) {
             List<Integer> brokerIds = List.of(retired.getBrokerId());
             eraseBrokers(brokerIds);
