@@ -104,6 +104,9 @@ public interface LogService extends ReadService {
     /** Returns what the leader would delete now under {@code config}. The future may also fail with an IOException. */
     CompletableFuture<RetentionPreview> previewRetention(PartitionId partitionId, TopicConfig config);
 
+    /** Returns the first offset, visible or hidden, at or after {@code timestamp}, or else the latest offset. */
+    CompletableFuture<Long> findRetainedOffset(PartitionId partitionId, long timestamp, int timeoutMs);
+
     /** Describes the replicas of all shards. */
     CompletableFuture<List<ReplicaStatus>> describeReplicas();
 }

@@ -40,6 +40,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,6 +248,18 @@ final class RoutingLogService implements LogService {
             replica.getServedPartition().checkLeader(-1);
             return replica.getTiering().previewRetention(config);
         });
+    }
+
+    @Override
+    public CompletableFuture<Long> findRetainedOffset(PartitionId partitionId, long timestamp, int timeoutMs) {
+        // Records that are committed after the first step lie above its offset.
+        return listOffset(partitionId, -1, ListOffsetsRequest.LATEST_TIMESTAMP, timeoutMs)
+                .thenCompose(latest -> runLeaderRequest(
+                        partitionId,
+                        latest.leaderEpoch(),
+                        timeoutMs,
+                        (LeaderRequest<Long> request) ->
+                                OffsetQueries.findRetainedOffset(request, timestamp, latest.offset())));
     }
 
     @Override

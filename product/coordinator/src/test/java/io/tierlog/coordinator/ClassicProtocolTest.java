@@ -212,6 +212,27 @@ class ClassicProtocolTest {
         }
     }
 
+    @Test
+    void removesSilentMemberDespiteRepeatedFailovers() {
+        Member silent = new Member(null, "eager");
+        Member active = new Member(null, "eager");
+        formGroup(silent, active);
+
+        for (int elapsedMs = 0; elapsedMs < 4 * SESSION_TIMEOUT_MS; elapsedMs += 1000) {
+            if (elapsedMs % 6000 == 0) {
+                broker.failOver();
+            }
+            active.takeStep();
+            broker.runFor(1000);
+        }
+
+        List<String> memberIds = broker.await(broker.coordinator.describeGroup(GROUP_ID)).members().stream()
+                .map(member -> member.memberId())
+                .toList();
+        assertThat(memberIds).contains(active.joined.memberId());
+        assertThat(memberIds).doesNotContain(silent.joined.memberId());
+    }
+
     private void formGroup(Member... members) {
         Stream.of(members).forEach(Member::sendJoin);
         Stream.of(members).forEach(Member::awaitJoin);

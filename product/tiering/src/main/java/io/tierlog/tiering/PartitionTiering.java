@@ -55,8 +55,9 @@ public interface PartitionTiering {
     /** Like {@link #readBatches}, with the aborted transactions; {@code limitOffset} is at most the last stable offset. */
     CompletableFuture<ColdReadResult> readStableBatches(
             long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey);
-    /** Returns the first record from the log start offset up to {@code limitOffset} at or after {@code timestamp}. */
-    CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long limitOffset, boolean remoteOnly);
+    /** Returns the first record in {@code [startOffset, limitOffset)} at or after {@code timestamp}, even a hidden one. */
+    CompletableFuture<Optional<TimestampMatch>> findTimestamp(
+            long timestamp, long startOffset, long limitOffset, boolean remoteOnly);
 
     /** Returns the first record with the highest timestamp from the log start offset up to {@code limitOffset}. */
     CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly);

@@ -168,8 +168,12 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
 
     @Override
     public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
-            long timestamp, long limitOffset, boolean remoteOnly) {
-        return reader.findTimestamp(timestamp, limitOffset, remoteOnly);
+            long timestamp, long startOffset, long limitOffset, boolean remoteOnly) {
+        return reader.findTimestamp(
+                timestamp,
+                remoteOnly ? startOffset : Math.max(startOffset, eviction.findSearchStartOffset(timestamp)),
+                limitOffset,
+                remoteOnly);
     }
 
     @Override

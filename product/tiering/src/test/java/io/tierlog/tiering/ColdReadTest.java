@@ -370,7 +370,8 @@ class ColdReadTest {
         List<TimestampMatch> visibleRecords = records.subList((int) startOffset, (int) limitOffset);
         long timestamp = fixture.random.nextLong(1400);
         boolean remoteOnly = fixture.random.nextInt(4) == 0;
-        assertThat(fixture.simulation.await(tieredLog.findTimestamp(timestamp, limitOffset, remoteOnly)))
+        assertThat(fixture.simulation.await(tieredLog.findTimestamp(
+                        timestamp, fixture.getRemoteLog(0).logStartOffset(), limitOffset, remoteOnly)))
                 .isEqualTo(visibleRecords.stream()
                         .filter(match -> match.timestamp() >= timestamp)
                         .findFirst());

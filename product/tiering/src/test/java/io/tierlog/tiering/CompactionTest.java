@@ -569,7 +569,8 @@ class CompactionTest {
         long endOffset = fixture.getRemoteLog(0).endOffset();
         for (long timestamp : List.of(0L, 500_000L, 950_000L, 995_000L)) {
             assertThat(fixture.simulation
-                            .await(tiering.findTimestamp(timestamp, endOffset, false))
+                            .await(tiering.findTimestamp(
+                                    timestamp, fixture.getRemoteLog(0).logStartOffset(), endOffset, false))
                             .map(TimestampMatch::offset))
                     .isEqualTo(expected.stream()
                             .filter(entry -> entry.timestamp() >= timestamp)

@@ -38,6 +38,14 @@ public final class OffsetQueries {
                 () -> answerQuery(request, timestamp, readCommitted, highWatermarkProven));
     }
 
+    /** Answers with the first offset, visible or hidden, at or after {@code timestamp}, or else with {@code latestOffset}. */
+    public static void findRetainedOffset(LeaderRequest<Long> request, long timestamp, long latestOffset) {
+        request.awaitFuture(
+                request.getPartition().getRecords().findTimestamp(timestamp, 0),
+                match -> request.completeRequest(
+                        match.map(TimestampMatch::offset).orElse(latestOffset)));
+    }
+
     /** Answers for a reader, whose log ends at the remote end offset. The barrier makes every reader give the same answer. */
     public static void listUploadedOffset(LeaderRequest<ListedOffset> request, long timestamp, boolean readCommitted) {
         request.awaitController(
@@ -102,7 +110,7 @@ public final class OffsetQueries {
             request.awaitFuture(
                     timestamp == ListOffsetsRequest.MAX_TIMESTAMP
                             ? records.findMaxTimestamp()
-                            : records.findTimestamp(timestamp),
+                            : records.findTimestamp(timestamp, remoteLog.logStartOffset()),
                     anyMatch -> {
                         Optional<TimestampMatch> match = anyMatch.filter(found -> found.offset() < limitOffset);
                         if (match.isEmpty() && !highWatermarkProven) {

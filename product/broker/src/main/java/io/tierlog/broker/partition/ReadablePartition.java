@@ -51,8 +51,8 @@ public interface ReadablePartition {
     /** Reads committed batches from the disk or the store: at least one, and otherwise at most {@code maxBytes}. */
     CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, boolean readCommitted, String clientKey);
 
-    /** Returns the first committed record at or after {@code timestamp}. */
-    CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp);
+    /** Returns the first committed record from {@code startOffset} on at or after {@code timestamp}, even a hidden one. */
+    CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset);
 
     /** Returns the first committed record with the highest timestamp. */
     CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp();

@@ -39,8 +39,8 @@ public record RemoteOnlyPartition(PartitionTiering tiering, RemoteLog remoteLog)
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp) {
-        return tiering.findTimestamp(timestamp, getHighWatermark(), true);
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
+        return tiering.findTimestamp(timestamp, startOffset, getHighWatermark(), true);
     }
 
     @Override

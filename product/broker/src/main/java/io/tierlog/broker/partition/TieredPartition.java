@@ -87,8 +87,8 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp) {
-        return tiering.findTimestamp(timestamp, getHighWatermark(), false);
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
+        return tiering.findTimestamp(timestamp, startOffset, getHighWatermark(), false);
     }
 
     @Override

@@ -105,8 +105,8 @@ final class UploadedPartition implements RemotePartition, ReadInputs {
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp) {
-        return reader.findTimestamp(timestamp, getHighWatermark(), true);
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
+        return reader.findTimestamp(timestamp, startOffset, getHighWatermark(), true);
     }
 
     @Override

@@ -150,7 +150,7 @@ public final class FakePartition implements ReadablePartition, Leadership {
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp) {
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

@@ -1,7 +1,10 @@
 package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.ClientCommand;
+import io.tierlog.cli.support.Retries;
 import io.tierlog.cli.support.TextTable;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Hold;
 import io.tierlog.server.operator.HoldList;
 import io.tierlog.server.operator.OperatorClient;
@@ -10,10 +13,12 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,7 +55,7 @@ public final class HoldCommand {
 
         @Override
         void runChange(OperatorClient client) throws Exception {
-            Hold hold = resolveHold();
+            Hold hold = resolveHold(client);
             client.sendRequest(new OperatorRequest.CreateHold(topic, hold));
             awaitSnapshot(client, "The hold");
             printResult(
@@ -58,7 +63,7 @@ public final class HoldCommand {
                     "Created the hold %s on %s from %s".formatted(name, topic, hold.position()));
         }
 
-        private Hold resolveHold() throws Exception {
+        private Hold resolveHold(OperatorClient client) throws Exception {
             Long offset = position.offset();
             if (offset != null) {
                 return new Hold(name, offset.toString(), List.of(), offset);
@@ -66,25 +71,39 @@ public final class HoldCommand {
             if (position.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                 return new Hold(name, "earliest", List.of(), 0);
             }
-            boolean isTime = position.timestamp() >= 0;
             try (Admin admin = createAdmin()) {
                 List<TopicPartition> partitions = PartitionOffsets.listPartitions(admin, topic, null);
-                var endOffsets = PartitionOffsets.listOffsets(admin, partitions, OffsetSpec.latest());
-                if (!isTime) {
+                if (position.timestamp() < 0) {
+                    var endOffsets = PartitionOffsets.listOffsets(admin, partitions, OffsetSpec.latest());
                     return new Hold(name, "latest", List.copyOf(endOffsets.values()), 0);
                 }
-                var offsets =
-                        PartitionOffsets.listOffsets(admin, partitions, OffsetSpec.forTimestamp(position.timestamp()));
-                var earliestOffsets = PartitionOffsets.listOffsets(admin, partitions, OffsetSpec.earliest());
-                offsets.replaceAll((partition, foundOffset) -> {
-                    long startOffset =
-                            foundOffset >= 0 ? foundOffset : Objects.requireNonNull(endOffsets.get(partition));
-                    // The search does not see hidden records, which may be at or after the time too.
-                    return startOffset <= Objects.requireNonNull(earliestOffsets.get(partition)) ? 0 : startOffset;
-                });
                 return new Hold(
-                        name, Instant.ofEpochMilli(position.timestamp()).toString(), List.copyOf(offsets.values()), 0);
+                        name,
+                        Instant.ofEpochMilli(position.timestamp()).toString(),
+                        findStartOffsets(client, partitions.size()),
+                        0);
             }
+        }
+
+        /** Asks the leaders, because ListOffsets does not see hidden records. */
+        private List<Long> findStartOffsets(OperatorClient client, int partitionCount) throws InterruptedException {
+            SortedMap<Integer, Long> offsets = new TreeMap<>();
+            var request = new OperatorRequest.FindRetainedOffsets(topic, position.timestamp());
+            Retries.repeatRequest(
+                    getRemainingTime(), "The hold is not created, because the search for its time has failed", () -> {
+                        for (var broker : client.sendRequest(new OperatorRequest.DescribeCluster())
+                                .brokers()) {
+                            if (broker.status() != BrokerRegistration.Status.FENCED) {
+                                offsets.putAll(client.sendRequest(broker.address(), request)
+                                        .offsetsByIndex());
+                            }
+                        }
+                        if (offsets.headMap(partitionCount).size() < partitionCount) {
+                            throw new RequestException(
+                                    Errors.LEADER_NOT_AVAILABLE, "A partition of %s has no leader".formatted(topic));
+                        }
+                    });
+            return List.copyOf(offsets.headMap(partitionCount).values());
         }
     }
 

@@ -59,7 +59,7 @@ public final class ClassicGroup implements Membership {
         this.budget = budget;
         this.memberIds = memberIds;
         this.groupId = groupId;
-        this.members = new ClassicMembers(config, budget, deadlines, memberIds, groupId);
+        this.members = new ClassicMembers(config, budget, deadlines, memberIds, recordWriter, groupId);
         this.rebalancer = new Rebalancer(config, deadlines, imageSupplier, recordWriter, groupId, members);
     }
 
@@ -146,11 +146,19 @@ public final class ClassicGroup implements Membership {
         if (member == null) {
             member = members.addMember(record.identity(), this::expireMember);
         }
-        member.sessionTimeoutMs = record.sessionTimeoutMs();
+        member.setSessionTimeout(record.sessionTimeoutMs());
         member.rebalanceTimeoutMs = record.rebalanceTimeoutMs();
         member.stored = true;
         members.setProtocols(member, record.protocols());
         members.setAssignment(member, record.assignment());
+    }
+
+    @Override
+    public void replayIdleTime(GroupRecord.ConsumerMemberIdle record) {
+        ClassicMember member = members.findMember(record.memberId());
+        if (member != null) {
+            member.session.replayIdleTime(record.idleMs());
+        }
     }
 
     @Override
@@ -163,14 +171,17 @@ public final class ClassicGroup implements Membership {
 
     @Override
     public void resumeMembers() {
-        members.getAll().forEach(ClassicMember::renewSession);
+        members.getAll().forEach(member -> member.session.resumeSession());
         rebalancer.resumeRebalance();
     }
 
     @Override
     public void writeState() {
         rebalancer.writeGroup();
-        members.getAll().stream().filter(member -> member.stored).forEach(rebalancer::writeMember);
+        members.getAll().stream().filter(member -> member.stored).forEach(member -> {
+            rebalancer.writeMember(member);
+            member.session.writeState();
+        });
     }
 
     @Override
@@ -350,7 +361,7 @@ public final class ClassicGroup implements Membership {
     }
 
     private void updateMember(ClassicMember member, JoinGroupRequestData request, List<Protocol> protocols) {
-        member.sessionTimeoutMs = request.sessionTimeoutMs();
+        member.setSessionTimeout(request.sessionTimeoutMs());
         // Version 0 has no rebalance timeout.
         member.rebalanceTimeoutMs =
                 request.rebalanceTimeoutMs() > 0 ? request.rebalanceTimeoutMs() : request.sessionTimeoutMs();
@@ -363,7 +374,9 @@ public final class ClassicGroup implements Membership {
     }
 
     private void expireMember(ClassicMember member) {
-        rebalancer.evictMember(member, "it sent no heartbeat within sessionTimeoutMs=" + member.sessionTimeoutMs);
+        if (member.session.isExpired()) {
+            rebalancer.evictMember(member, "it sent no heartbeat within sessionTimeoutMs=" + member.sessionTimeoutMs);
+        }
     }
 
     private Optional<Set<String>> findSubscribedTopics(ClassicMember member) {

@@ -1,9 +1,10 @@
 package io.tierlog.coordinator.classic;
 
+import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
-import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.membership.MemberSession;
 import io.tierlog.coordinator.membership.StateBudget;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -24,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 /** One member of a classic group, with the requests for which it awaits a response. Owned by the shard. */
 final class ClassicMember {
     static final byte[] NO_BYTES = {};
+    private static final int MAX_SESSION_STEP_MS = 6000;
     private static final int OVERHEAD_BYTES = 1024;
     private static final int PROTOCOL_OVERHEAD_BYTES = 96;
 
     final MemberIdentity identity;
-    final Deadline session;
+    final MemberSession session;
     int sessionTimeoutMs;
     int rebalanceTimeoutMs;
     List<Protocol> protocols = List.of();
@@ -43,9 +45,21 @@ final class ClassicMember {
     /** Whether the log has this member. */
     boolean stored;
 
-    ClassicMember(Deadlines deadlines, MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
+    ClassicMember(
+            Deadlines deadlines,
+            Consumer<GroupRecord> recordWriter,
+            String groupId,
+            MemberIdentity identity,
+            Consumer<ClassicMember> idleHandler) {
         this.identity = identity;
-        this.session = deadlines.createDeadline(() -> expiryHandler.accept(this));
+        this.session = new MemberSession(
+                deadlines, recordWriter, groupId, identity.memberId(), () -> idleHandler.accept(this));
+    }
+
+    /** Clients send a heartbeat at least every third of the timeout, and by default every 3 s. */
+    void setSessionTimeout(int timeoutMs) {
+        sessionTimeoutMs = timeoutMs;
+        session.setTimeout(timeoutMs, Math.min(timeoutMs * 2L / 5, MAX_SESSION_STEP_MS));
     }
 
     static long estimateBytes(List<Protocol> protocols) {
@@ -67,10 +81,9 @@ final class ClassicMember {
 
     /** Restarts the session. It does not run while the member waits for a response, since it cannot send heartbeats then. */
     void renewSession() {
-        if (pendingJoin == null && pendingSync == null) {
-            session.setTimeout(sessionTimeoutMs);
-        } else {
-            session.cancel();
+        session.renewSession();
+        if (pendingJoin != null || pendingSync != null) {
+            session.cancelSession();
         }
     }
 

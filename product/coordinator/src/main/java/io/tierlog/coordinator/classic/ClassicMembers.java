@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.classic;
 
+import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.MemberIdentity;
 import io.tierlog.coordinator.log.GroupRecord.Protocol;
 import io.tierlog.coordinator.membership.Deadline;
@@ -28,12 +29,20 @@ final class ClassicMembers {
     private final StateBudget budget;
     private final Deadlines deadlines;
     private final MemberIds memberIds;
+    private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final MemberIndex<ClassicMember> index;
     private final Map<String, Integer> supporterCounts = new HashMap<>();
     private final Map<String, Deadline> reservedIds = new LinkedHashMap<>();
 
-    ClassicMembers(GroupConfig config, StateBudget budget, Deadlines deadlines, MemberIds memberIds, String groupId) {
+    ClassicMembers(
+            GroupConfig config,
+            StateBudget budget,
+            Deadlines deadlines,
+            MemberIds memberIds,
+            Consumer<GroupRecord> recordWriter,
+            String groupId) {
+        this.recordWriter = recordWriter;
         this.config = config;
         this.budget = budget;
         this.deadlines = deadlines;
@@ -68,8 +77,9 @@ final class ClassicMembers {
         return index.requireMember(memberId, instanceId);
     }
 
-    ClassicMember addMember(MemberIdentity identity, Consumer<ClassicMember> expiryHandler) {
-        ClassicMember member = new ClassicMember(deadlines, MemberIds.truncateClientId(identity), expiryHandler);
+    ClassicMember addMember(MemberIdentity identity, Consumer<ClassicMember> idleHandler) {
+        ClassicMember member =
+                new ClassicMember(deadlines, recordWriter, groupId, MemberIds.truncateClientId(identity), idleHandler);
         index.addMember(member);
         budget.addMemberBytes(
                 ClassicMember.estimateBytes(member.protocols) + MemberIds.estimateIdentityBytes(member.identity));
@@ -82,7 +92,7 @@ final class ClassicMembers {
         setAssignment(member, ClassicMember.NO_BYTES);
         budget.addMemberBytes(
                 -ClassicMember.estimateBytes(member.protocols) - MemberIds.estimateIdentityBytes(member.identity));
-        member.session.cancel();
+        member.session.cancelSession();
     }
 
     void setProtocols(ClassicMember member, List<Protocol> protocols) {

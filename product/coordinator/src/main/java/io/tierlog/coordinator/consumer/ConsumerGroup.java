@@ -192,7 +192,7 @@ public final class ConsumerGroup implements Membership {
         enforceLoadLimit();
     }
 
-    /** The member is missing if its record was deleted; the checkpoint that follows then has both. */
+    @Override
     public void replayIdleTime(GroupRecord.ConsumerMemberIdle record) {
         ConsumerMember member = members.findMember(record.memberId());
         if (member != null) {

@@ -7,6 +7,7 @@ import io.tierlog.coordinator.log.GroupRecord.OwnedPartition;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
 import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.coordinator.membership.MemberSession;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.List;
@@ -22,8 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One member of a KIP-848 group. Owned by the shard. */
 final class ConsumerMember {
+    private static final int HEARTBEATS_PER_STEP = 3;
+
+    /** A member on a slow link misses fewer heartbeats. */
+    private static final int UNRESPONSIVE_HEARTBEAT_COUNT = 9;
+
     final MemberIdentity identity;
     final MemberSession session;
+    private final long unresponsiveMs;
     final Deadline revocation;
 
     /** The partitions that the member may use, each with the member epoch in which it received it. */
@@ -61,7 +68,10 @@ final class ConsumerMember {
         this.identity = identity;
         this.subscriptionEntry = subscriptionEntry;
         this.session = new MemberSession(
-                config, deadlines, recordWriter, groupId, identity.memberId(), () -> idleHandler.accept(this));
+                deadlines, recordWriter, groupId, identity.memberId(), () -> idleHandler.accept(this));
+        long heartbeatMs = config.heartbeatInterval().toMillis();
+        session.setTimeout(config.sessionTimeout().toMillis(), HEARTBEATS_PER_STEP * heartbeatMs);
+        this.unresponsiveMs = UNRESPONSIVE_HEARTBEAT_COUNT * heartbeatMs;
         this.revocation = deadlines.createDeadline(() -> revocationTimeoutHandler.accept(this));
     }
 
@@ -76,7 +86,7 @@ final class ConsumerMember {
 
     /** Returns whether this member has missed several heartbeats. A static member may do so until its session expires. */
     boolean isUnresponsive() {
-        return session.isUnresponsive() && identity.instanceId() == null;
+        return session.getIdleMs() >= unresponsiveMs && identity.instanceId() == null;
     }
 
     boolean isReconciled(int assignmentEpoch) {

@@ -82,7 +82,7 @@ public sealed interface GroupRecord {
             SortedMap<UUID, Integer> partitionCounts)
             implements GroupChange {}
 
-    /** How long coordinators have run without a heartbeat of a KIP-848 member. */
+    /** How long coordinators have run without a heartbeat of a member of either protocol. */
     record ConsumerMemberIdle(String groupId, String memberId, long idleMs) implements GroupChange {}
 
     /** Version 1 has the field {@code revokingUnreported} instead of {@code unconfirmedPartitions}. */

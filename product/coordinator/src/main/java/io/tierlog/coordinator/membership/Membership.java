@@ -1,6 +1,7 @@
 package io.tierlog.coordinator.membership;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.log.GroupRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,9 @@ public interface Membership {
 
     /** Applies the removal of a member during a load. */
     void replayRemoval(String memberId);
+
+    /** Applies an idle time during a load. The member is missing if its record was deleted; the checkpoint that follows then has both. */
+    void replayIdleTime(GroupRecord.ConsumerMemberIdle record);
 
     /** Starts the timeouts after a load. */
     void resumeMembers();

@@ -78,7 +78,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
             case GroupRecord.ConsumerMemberChanged change ->
                 obtainConsumerGroup(groupId).replayMember(change);
             case GroupRecord.ConsumerMemberIdle idle ->
-                obtainConsumerGroup(groupId).replayIdleTime(idle);
+                obtainGroup(groupId).getMembership().replayIdleTime(idle);
         }
     }
 

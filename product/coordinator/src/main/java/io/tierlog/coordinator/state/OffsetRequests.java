@@ -15,10 +15,12 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -133,6 +135,7 @@ public final class OffsetRequests {
             members.validateOffsetFetch(request.memberId(), request.memberEpoch());
         }
         OffsetFetchResponseGroup response = new OffsetFetchResponseGroup().setGroupId(request.groupId());
+        Map<String, List<Topic>> deletedTopicsByName = null;
         for (OffsetFetchRequestTopics requestTopic : request.topics() != null
                 ? request.topics()
                 : listTopics(
@@ -144,6 +147,15 @@ public final class OffsetRequests {
                     .setTopicId(requestTopic.topicId())
                     .setName(requestTopic.name());
             response.topics().add(responseTopic);
+            List<Topic> deletedTopics = List.of();
+            if (group != null && topic == null && !usesTopicId(requestTopic.topicId())) {
+                if (deletedTopicsByName == null) {
+                    deletedTopicsByName = image.topics().values().stream()
+                            .filter(Topic::isDeleted)
+                            .collect(Collectors.groupingBy(Topic::getOriginalName));
+                }
+                deletedTopics = deletedTopicsByName.getOrDefault(requestTopic.name(), List.of());
+            }
             for (int index : requestTopic.partitionIndexes()) {
                 CommittedOffset offset = group == null || topic == null
                         ? null
@@ -162,6 +174,9 @@ public final class OffsetRequests {
                             .setMetadata(offset.metadata());
                 } else if (topic == null && usesTopicId(requestTopic.topicId())) {
                     partition.setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
+                } else if (group != null && hasOffset(group, deletedTopics, index)) {
+                    // An undelete makes the offset valid again, and a new topic of that name does not.
+                    partition.setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code());
                 }
                 responseTopic.partitions().add(partition);
             }
@@ -280,6 +295,12 @@ public final class OffsetRequests {
             }
         });
         return topics;
+    }
+
+    private static boolean hasOffset(Group group, List<Topic> topics, int index) {
+        return topics.stream()
+                .anyMatch(topic -> hasPartition(topic, index)
+                        && group.getOffsets().findOffset(new PartitionId(topic.topicId(), index)) != null);
     }
 
     private static boolean usesTopicId(Uuid topicId) {

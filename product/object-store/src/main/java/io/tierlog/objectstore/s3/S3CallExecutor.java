@@ -8,7 +8,10 @@ import io.tierlog.runtime.system.ThreadPriorities;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.TlsTrustManagersProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -34,6 +38,8 @@ final class S3CallExecutor implements AutoCloseable {
     interface Action {
         void execute(S3Client client, AwsRequestOverrideConfiguration timeout) throws IOException;
     }
+
+    private static final int PROBE_TIMEOUT_DIVISOR = 5;
 
     private final S3Config config;
     private final @Nullable TlsTrustManagersProvider trustManagers;
@@ -53,10 +59,14 @@ final class S3CallExecutor implements AutoCloseable {
     private final LongAdder timeoutCount;
     private final LongAdder inFlightCount = new LongAdder();
 
-    private @Nullable S3Client client;
+    private final UploadTimeouts uploadTimeouts;
+
+    /** A client's socket timeout limits the wait for a response, so uploads with an extended timeout have a client without one. */
+    private final Map<Duration, S3Client> clientsBySocketTimeout = new HashMap<>();
 
     S3CallExecutor(S3Config config, Metrics metrics) {
         this.config = config;
+        this.uploadTimeouts = new UploadTimeouts(config);
         this.trustManagers = S3Clients.loadTrustManagers(config.store().caFile());
         requestCount = metrics.createCounter("store_requests_total", "Object store calls.");
         errorCount = metrics.createCounter("store_errors_total", "Failed object store calls.");
@@ -67,22 +77,55 @@ final class S3CallExecutor implements AutoCloseable {
 
     /** The future completes only after {@code call} has returned, so {@code call} no longer touches its buffers. */
     <T> CompletableFuture<T> submitCall(String operation, String key, Duration timeout, Call<T> call) {
-        return submitCall(executor, operation, key, timeout, call);
+        return submitTask(executor, operation, key, () -> executeCall(timeout, call));
     }
 
     /** As {@link #submitCall}, on a thread that yields the CPU to live traffic. The callers bound the number of calls. */
     <T> CompletableFuture<T> submitColdCall(String operation, String key, Duration timeout, Call<T> call) {
-        return submitCall(coldExecutor, operation, key, timeout, call);
+        return submitTask(coldExecutor, operation, key, () -> executeCall(timeout, call));
     }
 
-    private <T> CompletableFuture<T> submitCall(
-            ExecutorService threads, String operation, String key, Duration timeout, Call<T> call) {
+    /** As {@link #submitCall}, for a call that sends {@code bodyBytes}, with a timeout of {@link UploadTimeouts}. */
+    <T> CompletableFuture<T> submitUpload(String operation, String key, int bodyBytes, Call<T> call) {
+        return submitTask(executor, operation, key, () -> {
+            Duration timeout = uploadTimeouts.getTimeout(bodyBytes);
+            boolean isExtended = timeout.compareTo(config.computeTimeout(bodyBytes)) > 0;
+            long startNanos = System.nanoTime();
+            try {
+                T result = executeCall(isExtended ? Duration.ZERO : config.getSocketTimeout(), timeout, call);
+                uploadTimeouts.recordSuccess(bodyBytes, Duration.ofNanos(System.nanoTime() - startNanos));
+                return result;
+            } catch (IOException | SdkException failure) {
+                if (classifyFailure(failure) == Reason.TIMED_OUT && isStoreAnswering(key)) {
+                    uploadTimeouts.recordSlowUpload(bodyBytes, timeout);
+                }
+                throw failure;
+            }
+        });
+    }
+
+    /** Distinguishes a slow store from an unreachable one, after whose return a long timeout would delay the next attempt. */
+    private boolean isStoreAnswering(String key) throws IOException {
+        requestCount.increment();
+        try {
+            executeCall(
+                    config.baseTimeout().dividedBy(PROBE_TIMEOUT_DIVISOR),
+                    (client, timeout) -> client.headObject(request ->
+                            request.bucket(config.store().bucket()).key(key).overrideConfiguration(timeout)));
+            return true;
+        } catch (SdkException failure) {
+            return failure instanceof S3Exception response && response.statusCode() < 500;
+        }
+    }
+
+    private <T> CompletableFuture<T> submitTask(
+            ExecutorService threads, String operation, String key, Callable<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         requestCount.increment();
         try {
             threads.execute(() -> {
                 try {
-                    result.complete(executeCall(timeout, call));
+                    result.complete(task.call());
                 } catch (Throwable failure) {
                     result.completeExceptionally(recordFailure(operation, key, failure));
                 }
@@ -127,16 +170,18 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     private synchronized void closeClient() {
-        if (client != null) {
-            client.close();
-        }
+        clientsBySocketTimeout.values().forEach(S3Client::close);
     }
 
     private <T> T executeCall(Duration timeout, Call<T> call) throws IOException {
+        return executeCall(config.getSocketTimeout(), timeout, call);
+    }
+
+    private <T> T executeCall(Duration socketTimeout, Duration timeout, Call<T> call) throws IOException {
         inFlightCount.increment();
         try {
             return call.execute(
-                    getClient(),
+                    getClient(socketTimeout),
                     AwsRequestOverrideConfiguration.builder()
                             .apiCallTimeout(timeout)
                             .build());
@@ -146,14 +191,12 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     /** The client is built by the first call: loading the SDK takes about a second, which must not delay start-up. */
-    private synchronized S3Client getClient() {
+    private synchronized S3Client getClient(Duration socketTimeout) {
         if (executor.isShutdown()) {
             throw new IllegalStateException("The store client is closed");
         }
-        if (client == null) {
-            client = S3Clients.createClient(config, trustManagers);
-        }
-        return client;
+        return clientsBySocketTimeout.computeIfAbsent(
+                socketTimeout, _ -> S3Clients.createClient(config, trustManagers, socketTimeout));
     }
 
     private static Reason classifyFailure(Throwable failure) {

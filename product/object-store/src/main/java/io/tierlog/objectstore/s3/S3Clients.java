@@ -37,11 +37,12 @@ public final class S3Clients {
     private S3Clients() {}
 
     public static S3Client createClient(S3Config config) {
-        return createClient(config, loadTrustManagers(config.store().caFile()));
+        return createClient(config, loadTrustManagers(config.store().caFile()), config.getSocketTimeout());
     }
 
-    /** Creates a client; {@code trustManagers} is null for the JVM's trusted authorities. */
-    static S3Client createClient(S3Config config, @Nullable TlsTrustManagersProvider trustManagers) {
+    /** Creates a client; {@code trustManagers} is null for the JVM's trusted authorities, and a zero {@code socketTimeout} is unlimited. */
+    static S3Client createClient(
+            S3Config config, @Nullable TlsTrustManagersProvider trustManagers, Duration socketTimeout) {
         S3ClientBuilder builder = S3Client.builder()
                 .credentialsProvider(config.credentialsProvider())
                 .httpClientBuilder(Apache5HttpClient.builder()
@@ -49,7 +50,7 @@ public final class S3Clients {
                         .tlsTrustManagersProvider(trustManagers)
                         .connectionTimeout(CONNECT_TIMEOUT)
                         .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
-                        .socketTimeout(config.baseTimeout().multipliedBy(2)))
+                        .socketTimeout(socketTimeout))
                 // Uploads carry a precomputed CRC32C, and the object format has its own checksums for ranged reads.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

@@ -52,6 +52,10 @@ public record S3Config(
         return new S3Config(store, credentialsProvider, timeout, maxConnections);
     }
 
+    Duration getSocketTimeout() {
+        return baseTimeout.multipliedBy(2);
+    }
+
     Duration computeTimeout(long bodyBytes) {
         return baseTimeout.plusMillis(bodyBytes * 1000 / MIN_BYTES_PER_SECOND);
     }

@@ -45,6 +45,7 @@ public final class S3ObjectStore implements ObjectStore {
     /** The body size assumed for a response whose size is unknown in advance: a small object or a listing. */
     private static final int UNKNOWN_BODY_BYTES = 4 << 20;
 
+    private static final int MIN_EXTENDED_CONDITIONAL_BYTES = 1 << 20;
     private static final int MAX_CONTENDED_BODY_BYTES = 64;
 
     private final S3Config config;
@@ -99,8 +100,7 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public CompletableFuture<UploadedPart> uploadPart(MultipartUpload upload, int partNumber, ByteBuffer content) {
         ByteBuffer body = content.slice();
-        Duration callTimeout = config.computeTimeout(body.remaining());
-        return executor.submitCall("UploadPart", upload.key(), callTimeout, (client, timeout) -> {
+        return executor.submitUpload("UploadPart", upload.key(), body.remaining(), (client, timeout) -> {
             int checksum = Checksums.computeCrc32c(body.duplicate());
             String entityTag = client.uploadPart(
                             request -> request.bucket(bucket)
@@ -298,7 +298,7 @@ public final class S3ObjectStore implements ObjectStore {
 
     /** Returns false if the precondition {@code ifNoneMatch} failed. A 409 is a failure: no concurrent write has completed yet. */
     private CompletableFuture<Boolean> writeObject(String key, ByteBuffer body, @Nullable String ifNoneMatch) {
-        return executor.submitCall("PutObject", key, config.computeTimeout(body.remaining()), (client, timeout) -> {
+        S3CallExecutor.Call<Boolean> call = (client, timeout) -> {
             // After a 412, MinIO closes the connection without a Connection: close header, which would fail a later
             // call. Only probes, claims and seals expect a 412; tail objects are larger and keep their connection.
             var override = ifNoneMatch == null || body.remaining() > MAX_CONTENDED_BODY_BYTES
@@ -323,7 +323,12 @@ public final class S3ObjectStore implements ObjectStore {
             }
             uploadedBytes.add(body.remaining());
             return true;
-        });
+        };
+        // Acknowledgements and elections wait for the small conditional PUTs, so a lost one must not be awaited for
+        // longer.
+        return ifNoneMatch != null && body.remaining() < MIN_EXTENDED_CONDITIONAL_BYTES
+                ? executor.submitCall("PutObject", key, config.computeTimeout(body.remaining()), call)
+                : executor.submitUpload("PutObject", key, body.remaining(), call);
     }
 
     private void readRange(GetObjectResponse response, String range, InputStream body, ByteBuffer target)

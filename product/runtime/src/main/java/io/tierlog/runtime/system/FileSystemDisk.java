@@ -122,7 +122,7 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public long getUsableBytes(Path directory) throws IOException {
-        return getFileStore(directory).getUsableSpace();
+        return reserve.hasWaitingOperation() ? 0 : getFileStore(directory).getUsableSpace();
     }
 
     @Override

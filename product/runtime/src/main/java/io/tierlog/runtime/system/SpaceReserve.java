@@ -11,6 +11,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ public final class SpaceReserve implements AutoCloseable {
     }
 
     private final @Nullable Path file;
+    private final AtomicInteger waitingOperationCount = new AtomicInteger();
     private volatile boolean waiting;
     private volatile boolean closed;
 
@@ -74,16 +76,32 @@ public final class SpaceReserve implements AutoCloseable {
     }
 
     <T> T runWithSpace(FileOperation<T> operation) throws IOException {
-        while (true) {
-            try {
-                return operation.run();
-            } catch (IOException e) {
-                if (file == null || closed || !isLackOfSpace(e)) {
-                    throw e;
+        boolean isWaiting = false;
+        try {
+            while (true) {
+                try {
+                    return operation.run();
+                } catch (IOException e) {
+                    if (file == null || closed || !isLackOfSpace(e)) {
+                        throw e;
+                    }
+                    if (!isWaiting) {
+                        isWaiting = true;
+                        waitingOperationCount.incrementAndGet();
+                    }
+                    waitForSpace(file, e);
                 }
-                waitForSpace(file, e);
+            }
+        } finally {
+            if (isWaiting) {
+                waitingOperationCount.decrementAndGet();
             }
         }
+    }
+
+    /** Returns whether an operation waits for space. The volume may have free bytes, but no free inode or quota. */
+    boolean hasWaitingOperation() {
+        return waitingOperationCount.get() > 0;
     }
 
     private void waitForSpace(Path path, IOException cause) throws IOException {

@@ -1,6 +1,7 @@
 package io.tierlog.server.operator;
 
 import io.tierlog.broker.LogService;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TailStream;
@@ -12,12 +13,17 @@ import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.ShardMetadata;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Answers the requests of {@code topic undelete}, {@code topic purge} and {@code hold} for one client. Owned by a shard. */
 final class DeletionOperations {
+    private static final int SEARCH_TIMEOUT_MS = 20_000;
+
     private final ShardMetadata metadata;
     private final LogService logService;
     private final Requester requester;
@@ -40,6 +46,8 @@ final class DeletionOperations {
             case OperatorRequest.UndeleteTopic undelete -> undeleteTopic(image, undelete);
             case OperatorRequest.PurgeTopic purge -> purgeTopics(listTopics(image, purge.topic()));
             case OperatorRequest.CompletePurge complete -> completePurge(image, complete.scope());
+            case OperatorRequest.FindRetainedOffsets find ->
+                findRetainedOffsets(ImageQueries.requireTopic(image, find.topic()), find.timestamp());
             case OperatorRequest.CreateHold create ->
                 sendChange(new ControllerRequest.CreateHold(
                         ImageQueries.requireTopic(image, create.topic()).topicId(), create.hold()));
@@ -97,7 +105,8 @@ final class DeletionOperations {
                             .filter(stream -> stream.status() == TailStream.Status.OPEN)
                             .mapToLong(TailStream::streamId)
                             .findFirst()
-                            .orElse(image.tail().nextStreamId()));
+                            .orElse(image.tail().nextStreamId()),
+                    image.deletionQueue().nextDeletionId());
         });
     }
 
@@ -107,6 +116,18 @@ final class DeletionOperations {
             throw new RequestException(Errors.REQUEST_TIMED_OUT, remainder);
         }
         return logService.eraseRemovedRecords().thenApply(_ -> true);
+    }
+
+    private CompletableFuture<RetainedOffsets> findRetainedOffsets(Topic topic, long timestamp) {
+        Map<Integer, Long> offsets = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(IntStream.range(0, topic.partitions().size())
+                        .filter(index -> topic.partitions().get(index).state().leaderId() == metadata.getBrokerId())
+                        .mapToObj(index -> logService
+                                .findRetainedOffset(
+                                        new PartitionId(topic.topicId(), index), timestamp, SEARCH_TIMEOUT_MS)
+                                .thenAccept(offset -> offsets.put(index, offset)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> new RetainedOffsets(offsets));
     }
 
     private CompletableFuture<Boolean> sendChange(ControllerRequest<?> request) {

@@ -53,6 +53,7 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
             case OperatorRequest.UndeleteTopic _,
                     OperatorRequest.PurgeTopic _,
                     OperatorRequest.CompletePurge _,
+                    OperatorRequest.FindRetainedOffsets _,
                     OperatorRequest.CreateHold _,
                     OperatorRequest.DeleteHold _ ->
                 new DeletionOperations(metadata, logService, requester).handleRequest(request);

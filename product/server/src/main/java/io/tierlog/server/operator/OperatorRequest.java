@@ -93,6 +93,9 @@ public sealed interface OperatorRequest<R> {
     /** Erases removed records from the answering broker's files. It fails with a retriable error while the bucket has some of {@code scope}. */
     record CompletePurge(PurgeScope scope) implements OperatorRequest<Boolean> {}
 
+    /** Finds the first record, visible or hidden, at or after {@code timestamp} in each partition that the answering broker leads. */
+    record FindRetainedOffsets(String topic, long timestamp) implements OperatorRequest<RetainedOffsets> {}
+
     record CreateHold(String topic, Hold hold) implements OperatorRequest<Boolean> {}
 
     record DeleteHold(String name) implements OperatorRequest<Boolean> {}

@@ -5,6 +5,7 @@ import io.tierlog.storage.SegmentRepair;
 import io.tierlog.storage.segment.SegmentFileWriter;
 import io.tierlog.storage.segment.SegmentReplacement;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -75,8 +76,7 @@ final class FileRepair implements SegmentRepair {
         if (isObsolete()) {
             failRepair(result, createObsoleteException());
         } else {
-            // A checkpoint in which the segment is open has the block index of the old file.
-            runOnWorker(replacement::finishFile, result, () -> afterCheckpoint.execute(() -> replaceFile(result)));
+            runOnWorker(replacement::finishFile, result, () -> verifyFile(result));
         }
         return result;
     }
@@ -87,6 +87,20 @@ final class FileRepair implements SegmentRepair {
         if (!isRenaming) {
             runner.runOrStop(replacement::discardFile, () -> {});
         }
+    }
+
+    /** A disk that cannot read what it has just written stops the node, whose partitions then get other leaders. */
+    private void verifyFile(CompletableFuture<Void> result) {
+        runner.runOrStop(
+                () -> {
+                    try {
+                        replacement.readFirstBlock();
+                    } catch (FileSystemException _) {
+                        // A file that cannot be opened proves nothing: an abort may have deleted it.
+                    }
+                },
+                // A checkpoint in which the segment is open has the block index of the old file.
+                () -> afterCheckpoint.execute(() -> replaceFile(result)));
     }
 
     private void replaceFile(CompletableFuture<Void> result) {

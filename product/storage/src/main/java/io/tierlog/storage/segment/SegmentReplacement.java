@@ -3,6 +3,8 @@ package io.tierlog.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -73,6 +75,16 @@ public final class SegmentReplacement {
             writeBytes(appender, ByteRanges.wrapBuffer(footer));
             appender.truncateFile(getStoredBytes() + footer.remaining());
             appender.syncFile();
+        }
+    }
+
+    /** Reads the first block of the finished file from the device. It fails if the disk accepts writes, but returns nothing. */
+    public void readFirstBlock() throws IOException {
+        ByteBuffer buffer = io.buffers().acquireBuffer();
+        try (DiskFile input = io.disk().openFile(path, Disk.Mode.READ_DIRECT)) {
+            input.read(buffer.clear().limit(Disk.BLOCK_SIZE), 0);
+        } finally {
+            io.buffers().releaseBuffer(buffer);
         }
     }
 

@@ -151,9 +151,10 @@ public final class ReplicaReader {
 
     /** Implements {@code PartitionTiering.findTimestamp}. */
     public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
-            long timestamp, long limitOffset, boolean remoteOnly) {
+            long timestamp, long startOffset, long limitOffset, boolean remoteOnly) {
         return retryRead(
-                isAbandoned -> new TimestampLookup(coldReads, replica, limitOffset, remoteOnly, isAbandoned)
+                isAbandoned -> new TimestampLookup(
+                                coldReads, replica, startOffset, limitOffset, remoteOnly, isAbandoned)
                         .findTimestamp(timestamp),
                 _ -> {});
     }
@@ -161,7 +162,13 @@ public final class ReplicaReader {
     /** Implements {@code PartitionTiering.findMaxTimestamp}. */
     public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly) {
         return retryRead(
-                isAbandoned -> new TimestampLookup(coldReads, replica, limitOffset, remoteOnly, isAbandoned)
+                isAbandoned -> new TimestampLookup(
+                                coldReads,
+                                replica,
+                                replica.getRemoteLog().logStartOffset(),
+                                limitOffset,
+                                remoteOnly,
+                                isAbandoned)
                         .findMaxTimestamp(),
                 _ -> {});
     }

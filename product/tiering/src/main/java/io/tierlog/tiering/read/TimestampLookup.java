@@ -42,6 +42,7 @@ final class TimestampLookup {
     TimestampLookup(
             ColdReads coldReads,
             ReadInputs replica,
+            long minOffset,
             long limitOffset,
             boolean remoteOnly,
             BooleanSupplier isAbandoned) {
@@ -52,8 +53,9 @@ final class TimestampLookup {
         RemoteLog remoteLog = chain.remoteLog();
         LocalLog log = remoteOnly ? null : replica.getLog();
         long boundaryOffset = log == null ? limitOffset : Math.min(limitOffset, findLocalStartOffset(log, remoteLog));
-        this.remoteRange = new OffsetRange(remoteLog.logStartOffset(), boundaryOffset);
-        long localStartOffset = Math.max(boundaryOffset, remoteLog.logStartOffset());
+        long startOffset = Math.max(minOffset, remoteLog.getRetainedStartOffset());
+        this.remoteRange = new OffsetRange(startOffset, boundaryOffset);
+        long localStartOffset = Math.max(boundaryOffset, startOffset);
         for (LocalSegment segment : log == null ? List.<LocalSegment>of() : log.getSegments()) {
             OffsetRange offsets = new OffsetRange(
                     Math.max(segment.getStartOffset(), localStartOffset),

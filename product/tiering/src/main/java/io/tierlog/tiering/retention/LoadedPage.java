@@ -6,6 +6,7 @@ import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
+import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
 import java.util.List;
 import java.util.UUID;
@@ -19,6 +20,7 @@ final class LoadedPage {
     private final Backoff backoff;
     private @Nullable UUID pageId;
     private List<RemoteSegment> entries = List.of();
+    private @Nullable UUID damagedPageId;
     private boolean loading;
 
     LoadedPage(RetryPolicy retryPolicy, ColdReads coldReads, TieringInputs replica) {
@@ -42,15 +44,24 @@ final class LoadedPage {
                     loadedEntries -> {
                         pageId = page.pageId();
                         entries = loadedEntries;
+                        damagedPageId = null;
                         backoff.reset();
                         finishLoad();
                     },
                     error -> {
+                        if (StoreHealth.indicatesDamage(error)) {
+                            damagedPageId = page.pageId();
+                        }
                         retryPolicy.recordFailure("The load of a manifest page", replica.getPartitionId(), error);
                         loop.schedule(backoff.computeNextDelay(), this::finishLoad);
                     });
         }
         return null;
+    }
+
+    /** Returns whether a load has found {@code page} missing or corrupt, and none has succeeded since. */
+    boolean isDamaged(PageReference page) {
+        return page.pageId().equals(damagedPageId);
     }
 
     void discardEntries() {

@@ -16,6 +16,8 @@ import io.tierlog.tiering.segment.SegmentCloser;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +35,9 @@ public final class LocalEviction {
     private final LoadedPage loadedPage;
     private final LongAdder evictedBytes;
 
-    /** A local segment as it was compared, and the committed entry that holds its last record. */
-    private record Match(long endOffset, long sizeBytes, long checksum, RemoteSegment entry) {
+    /** A local segment as it was compared, the committed entry that holds its last record, and a limit of all earlier timestamps. */
+    private record Match(
+            long endOffset, long sizeBytes, long checksum, RemoteSegment entry, long precedingMaxTimestamp) {
         boolean describesSegment(LocalSegment segment) {
             return segment.getEndOffset() == endOffset
                     && segment.getSizeBytes() == sizeBytes
@@ -104,18 +107,32 @@ public final class LocalEviction {
         return Long.MAX_VALUE;
     }
 
+    /** Returns an offset below which no record is at or after {@code timestamp}, so that a search of local records needs no page. */
+    public long findSearchStartOffset(long timestamp) {
+        discardStaleEntries();
+        return !matches.isEmpty() && matches.getFirst().precedingMaxTimestamp() < timestamp
+                ? log.getSegments().getFirst().getStartOffset()
+                : 0;
+    }
+
     /** Returns the commit time of the oldest segment that may be evicted early, or {@link Long#MAX_VALUE}. */
     public long getOldestCommitTimeMs() {
-        return matches.isEmpty() || replica.getTopic().getPolicy().keepsLocalCopy()
-                ? Long.MAX_VALUE
-                : matches.getFirst().entry().commitTimeMs();
+        if (replica.getTopic().getPolicy().keepsLocalCopy()) {
+            return Long.MAX_VALUE;
+        }
+        if (matches.isEmpty()) {
+            // Such a segment is the last candidate, because its records are unreadable afterwards.
+            return findSegmentOfDamagedPage() == null ? Long.MAX_VALUE : Long.MAX_VALUE - 1;
+        }
+        return matches.getFirst().entry().commitTimeMs();
     }
 
     /** Evicts the first local segment if the remote chain holds its records, and returns the bytes freed. */
     public long evictOldestSegment() {
         discardStaleEntries();
         if (matches.isEmpty()) {
-            return 0;
+            LocalSegment unmatched = findSegmentOfDamagedPage();
+            return unmatched != null && lastCopyGuard.retainSegment(unmatched) ? deleteSegment(unmatched) : 0;
         }
         LocalSegment segment = log.getSegments().getFirst();
         if (!matches.getFirst().describesSegment(segment)) {
@@ -164,6 +181,21 @@ public final class LocalEviction {
                 return;
             }
         }
+    }
+
+    /** Returns the first local segment if it is committed and a damaged page lists it. It would block the eviction of all later ones. */
+    private @Nullable LocalSegment findSegmentOfDamagedPage() {
+        if (log.getSegments().isEmpty()) {
+            return null;
+        }
+        LocalSegment segment = log.getSegments().getFirst();
+        PageReference page = replica.getChain().findPage(segment.getEndOffset() - 1);
+        return page != null
+                        && loadedPage.isDamaged(page)
+                        && segment.isClosed()
+                        && segment.getEndOffset() <= log.getHighWatermark()
+                ? segment
+                : null;
     }
 
     private boolean isObsolete(LocalSegment segment) {
@@ -226,18 +258,42 @@ public final class LocalEviction {
             PageReference page = chain.findPage(lastOffset);
             List<RemoteSegment> entries = page == null ? chain.remoteLog().segments() : loadedPage.findEntries(page);
             RemoteSegment entry = entries == null ? null : RemoteChain.findEntry(entries, lastOffset);
-            if (entry == null
+            if (entries == null
+                    || entry == null
                     || entry.isCompacted()
                     || !(RemoteChain.isSameSegment(segment, entry) || acceptMismatch(segment, entry))) {
                 return;
             }
-            matches.add(new Match(segment.getEndOffset(), segment.getSizeBytes(), segment.getChecksum(), entry));
+            long precedingMaxTimestamp = computePrecedingMaxTimestamp(chain, entries, segment);
+            matches.add(new Match(
+                    segment.getEndOffset(),
+                    segment.getSizeBytes(),
+                    segment.getChecksum(),
+                    entry,
+                    precedingMaxTimestamp));
             matchedBytes += segment.getSizeBytes();
         }
         loadedPage.discardEntries();
         if (!matches.isEmpty()) {
             closer.closeSegmentBelow(matches.getLast().endOffset());
         }
+    }
+
+    /** Returns a limit of the timestamps below the next unmatched {@code segment}, whose last offset is in {@code entries}. */
+    private long computePrecedingMaxTimestamp(RemoteChain chain, List<RemoteSegment> entries, LocalSegment segment) {
+        if (!matches.isEmpty()) {
+            LocalSegment previous = log.getSegments().get(matches.size() - 1);
+            return Math.max(matches.getLast().precedingMaxTimestamp(), previous.getMaxTimestamp());
+        }
+        return LongStream.concat(
+                        chain.remoteLog().pages().stream()
+                                .filter(page -> page.endOffset() < segment.getEndOffset())
+                                .mapToLong(PageReference::maxTimestamp),
+                        entries.stream()
+                                .filter(entry -> entry.startOffset() < segment.getStartOffset())
+                                .mapToLong(RemoteSegment::maxTimestamp))
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /**

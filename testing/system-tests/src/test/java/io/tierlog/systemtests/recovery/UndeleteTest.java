@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.OperatorRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
-import io.tierlog.simulatedio.ExpectedFailures;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -18,6 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -200,7 +199,6 @@ class UndeleteTest {
     }
 
     @Test
-    @ExpectedFailure("A hold from a time misses hidden records")
     void startsAHoldByTimeAtTheFirstHiddenRecordOfThatTime() throws Exception {
         Instant holdTime = Instant.parse("2020-01-01T00:00:00Z");
         clients.createTieredTopic("scans", 2);
@@ -223,8 +221,24 @@ class UndeleteTest {
         runCommand("hold create --topic scans --name case-17 --from " + holdTime);
 
         String holds = runCommand("hold list --json");
-        ExpectedFailures.assertPromise(() -> assertThat(holds).contains("[2,2]"));
+        assertThat(holds).contains("[2,2]");
         assertThat(runFailingCommand("topic purge --topic scans")).contains("case-17");
+    }
+
+    @Test
+    void keepsTheBacklogOfAConsumerThatStartsWhileTheTopicIsDeleted() throws Exception {
+        admin.alterConsumerGroupOffsets("billing", Map.of(PARTITION, new OffsetAndMetadata(400)))
+                .all()
+                .get();
+        admin.deleteTopics(List.of(TOPIC)).all().get();
+        try (var consumer = clients.createConsumer(Map.of("group.id", "billing", "auto.offset.reset", "latest"))) {
+            consumer.assign(List.of(PARTITION));
+            assertThat(consumer.poll(Duration.ofSeconds(3))).isEmpty();
+
+            runCommand("topic undelete --topic events");
+
+            assertThat(consumer.position(PARTITION)).isEqualTo(400);
+        }
     }
 
     @Test

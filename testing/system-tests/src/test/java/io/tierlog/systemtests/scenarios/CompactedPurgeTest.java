@@ -1,8 +1,5 @@
 package io.tierlog.systemtests.scenarios;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import java.util.Map;
@@ -12,7 +9,6 @@ import org.junit.jupiter.api.Test;
 /** A purge of deleted records while compaction passes follow each other within the deletion delay of their sources. */
 class CompactedPurgeTest extends ScenarioFixture {
     @Test
-    @ExpectedFailure(value = "A purge does not return while a compacted topic is written", timingDependent = true)
     void purgeReturnsWhileTheTopicIsWritten() throws Exception {
         startWithTopic(1, Map.of("cleanup.policy", "compact", "segment.ms", "2000", "min.cleanable.dirty.ratio", "0"));
         var producer = traffic.createProducer(Map.of());
@@ -28,6 +24,6 @@ class CompactedPurgeTest extends ScenarioFixture {
 
         CommandResult purge = cluster.runCommand("topic", "purge", "--topic=" + TOPIC, "--timeout-seconds=45");
 
-        assertPromise("object deletions are queued", purge::requireSuccess);
+        purge.requireSuccess();
     }
 }

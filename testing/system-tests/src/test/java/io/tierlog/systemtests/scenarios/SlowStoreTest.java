@@ -1,10 +1,7 @@
 package io.tierlog.systemtests.scenarios;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import java.time.Duration;
 import java.util.Base64;
@@ -21,7 +18,6 @@ class SlowStoreTest extends ScenarioFixture {
     private static final Duration TRANSFER_DURATION = Duration.ofSeconds(30);
 
     @Test
-    @ExpectedFailure(value = "On a slow store, every upload times out and restarts", timingDependent = true)
     void uploadsTheBacklogAtHalfOfTheAvailableBandwidth() throws Exception {
         Random random = new Random(1);
         List<TopicPartition> partitions = startWithTopic(PARTITION_COUNT, Map.of("segment.bytes", "8388608"));
@@ -35,10 +31,10 @@ class SlowStoreTest extends ScenarioFixture {
         setTopicSetting(TOPIC, "segment.ms", 1000);
         bucket.waitForFaults(Fault.BANDWIDTH_LIMIT, 1);
 
-        assertPromise(() -> Conditions.waitUntil(
+        Conditions.waitUntil(
                 "every partition is uploaded",
                 TRANSFER_DURATION.multipliedBy(2),
                 () -> view.describeTopic(TOPIC).partitions().stream()
-                        .allMatch(partition -> partition.remoteEndOffset() == 1)));
+                        .allMatch(partition -> partition.remoteEndOffset() == 1));
     }
 }

@@ -1,39 +1,30 @@
-package io.tierlog.coordinator.consumer;
+package io.tierlog.coordinator.membership;
 
 import io.tierlog.coordinator.log.GroupRecord;
-import io.tierlog.coordinator.membership.Deadline;
-import io.tierlog.coordinator.membership.Deadlines;
-import io.tierlog.coordinator.membership.GroupConfig;
 import java.util.function.Consumer;
 
 /**
- * The session of a KIP-848 member. The time without a heartbeat is stored in steps, and the next coordinator continues
+ * The session of a group member. The time without a heartbeat is stored in steps, and the next coordinator continues
  * from there; otherwise frequent failovers would keep a failed member's partitions assigned. Time without a coordinator
  * does not count. Owned by the shard.
  */
-final class MemberSession {
-    private static final int HEARTBEATS_PER_STEP = 3;
-
-    /** A member on a slow link misses fewer heartbeats. */
-    private static final int UNRESPONSIVE_HEARTBEAT_COUNT = 9;
-
-    private final GroupConfig config;
+public final class MemberSession {
     private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final String memberId;
     private final Runnable stepHandler;
     private final Deadline stepDeadline;
+    private long timeoutMs;
+    private long maxStepMs;
     private long idleMs;
 
     /** {@code stepHandler} runs after each step without a heartbeat, and must cancel a session that {@link #isExpired}. */
-    MemberSession(
-            GroupConfig config,
+    public MemberSession(
             Deadlines deadlines,
             Consumer<GroupRecord> recordWriter,
             String groupId,
             String memberId,
             Runnable stepHandler) {
-        this.config = config;
         this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.memberId = memberId;
@@ -41,21 +32,22 @@ final class MemberSession {
         this.stepDeadline = deadlines.createDeadline(this::completeStep);
     }
 
+    /** Sets the timeout before the session starts. A step should exceed the heartbeat interval, since each one is written. */
+    public void setTimeout(long newTimeoutMs, long stepMs) {
+        timeoutMs = newTimeoutMs;
+        maxStepMs = stepMs;
+    }
+
     /** Returns the time without a heartbeat, in whole steps. */
-    long getIdleMs() {
+    public long getIdleMs() {
         return idleMs;
     }
 
-    boolean isUnresponsive() {
-        return idleMs
-                >= UNRESPONSIVE_HEARTBEAT_COUNT * config.heartbeatInterval().toMillis();
-    }
-
-    boolean isExpired() {
+    public boolean isExpired() {
         return getRemainingMs() == 0;
     }
 
-    void renewSession() {
+    public void renewSession() {
         if (idleMs > 0) {
             idleMs = 0;
             writeIdleTime();
@@ -64,20 +56,20 @@ final class MemberSession {
     }
 
     /** Starts the timeout after a load, with what remains of it. */
-    void resumeSession() {
+    public void resumeSession() {
         startStep();
     }
 
-    void cancelSession() {
+    public void cancelSession() {
         stepDeadline.cancel();
     }
 
-    void replayIdleTime(long storedIdleMs) {
+    public void replayIdleTime(long storedIdleMs) {
         idleMs = storedIdleMs;
     }
 
     /** Writes this session's part of a checkpoint. */
-    void writeState() {
+    public void writeState() {
         if (idleMs > 0) {
             writeIdleTime();
         }
@@ -97,11 +89,11 @@ final class MemberSession {
     }
 
     private long getStepMs() {
-        return Math.min(HEARTBEATS_PER_STEP * config.heartbeatInterval().toMillis(), getRemainingMs());
+        return Math.min(maxStepMs, getRemainingMs());
     }
 
     private long getRemainingMs() {
-        return Math.max(0, config.sessionTimeout().toMillis() - idleMs);
+        return Math.max(0, timeoutMs - idleMs);
     }
 
     private void writeIdleTime() {

@@ -1,0 +1,19 @@
+# A slow store received no upload at all
+
+**Found by** an independent tester (a model) of the remote tier: at 1 MB/s, 0 of 153 MB were uploaded in 152 s.
+
+**Cause.** The timeout of a PUT assumed 256 KiB/s per connection. Concurrent parts shared less, so all timed out and started again.
+
+**Options.**
+- A timeout on missing progress: socket buffers and proxies take megabytes at once, after which the client sees nothing until the response.
+- Less concurrency: six brokers with one part each still share less than the assumed rate, and one hanging PUT would block all others.
+- Longer timeouts after every timeout: after a long outage, a hanging PUT would delay the backlog for about as long again.
+
+**Fix.** `UploadTimeouts` triples the timeout of bodies of that size, up to 81 times, only if the store answers a HEAD request after the
+timeout. A faster upload lowers it again. The HTTP client's socket timeout would still cut such a call, so these calls use a second client.
+
+**Test.** `SlowStoreTest`.
+
+**Cost.** The first timeout's bytes are sent twice. In an outage that drops packets, a failed PUT is reported up to 3 s later. If only PUTs hang, their retries become rarer.
+
+**Remains.** Downloads, and conditional PUTs below 1 MiB, keep the fixed timeout.
