@@ -165,9 +165,9 @@ public final class GroupCoordinator {
     }
 
     public CompletableFuture<List<OffsetDeleteResponseTopic>> deleteOffsets(
-            String groupId, List<OffsetDeleteRequestTopic> topics) {
+            String groupId, List<OffsetDeleteRequestTopic> topics, CommitSender sender) {
         return submitRequest(
-                groupId, GroupOperation.createWrite(groups -> groups.offsets().deleteOffsets(groupId, topics)));
+                groupId, GroupOperation.createWrite(groups -> groups.offsets().deleteOffsets(groupId, topics, sender)));
     }
 
     public CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(String groupId) {
@@ -181,9 +181,9 @@ public final class GroupCoordinator {
                 GroupOperation.createRead(groups -> AdminRequests.describeConsumerGroup(groups.table(), groupId)));
     }
 
-    public CompletableFuture<String> deleteGroup(String groupId) {
+    public CompletableFuture<String> deleteGroup(String groupId, CommitSender sender) {
         return submitRequest(
-                groupId, GroupOperation.createWrite(groups -> groups.offsets().deleteGroup(groupId)));
+                groupId, GroupOperation.createWrite(groups -> groups.offsets().deleteGroup(groupId, sender)));
     }
 
     /** Lists the groups of the partitions that this broker leads. It fails with a retriable error rather than omit any. */

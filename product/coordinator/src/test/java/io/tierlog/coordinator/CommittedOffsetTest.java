@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.coordinator.FakeBroker.AppendFault;
+import io.tierlog.coordinator.state.CommitSender;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -183,7 +184,7 @@ class CommittedOffsetTest {
         small.await(small.commitOffset("first", 1));
         assertThat(small.awaitRefusal(small.commitOffset("second", 1))).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
         small.await(small.commitOffset("first", 2));
-        small.await(small.coordinator.deleteGroup("first"));
+        small.await(small.coordinator.deleteGroup("first", new CommitSender("admin", null, 0)));
         small.await(small.commitOffset("second", 1));
         assertThat(small.awaitRefusal(small.commitOffset("x".repeat(1025), 1))).isEqualTo(Errors.INVALID_GROUP_ID);
     }

@@ -2,6 +2,7 @@ package io.tierlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.coordinator.state.CommitSender;
 import java.util.List;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
@@ -73,7 +74,7 @@ class StagedOffsetTest {
                 createBlockedProducer("first").stageOffset(GROUP_ID, 10).endTransaction(true);
         var topic = new OffsetDeleteRequestTopic().setName(FakeBroker.TOPIC);
         topic.partitions().add(new OffsetDeleteRequestPartition());
-        broker.await(broker.coordinator.deleteOffsets(GROUP_ID, List.of(topic)));
+        broker.await(broker.coordinator.deleteOffsets(GROUP_ID, List.of(topic), new CommitSender("admin", null, 0)));
         reloadState(reload);
         deliverMarkers(producer);
         assertThat(fetchAllOffsets()).isEmpty();
@@ -85,7 +86,7 @@ class StagedOffsetTest {
         broker.await(broker.commitOffset(GROUP_ID, 5));
         FakeProducer producer =
                 createBlockedProducer("first").stageOffset(GROUP_ID, 10).endTransaction(true);
-        broker.await(broker.coordinator.deleteGroup(GROUP_ID));
+        broker.await(broker.coordinator.deleteGroup(GROUP_ID, new CommitSender("admin", null, 0)));
         reloadState(reload);
         deliverMarkers(producer);
         assertThat(broker.await(broker.coordinator.listGroups()))

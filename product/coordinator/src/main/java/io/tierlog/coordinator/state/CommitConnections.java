@@ -22,7 +22,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a commit that may have been delayed on a connection that its sender has since replaced. Commits have no sequence number,
+ * Refuses a commit or deletion that may have been delayed on a connection that its sender has since replaced. Commits have no sequence number,
  * so those of one sender are ordered by the accept times of their connections. Owned by the shard.
  */
 public final class CommitConnections {
@@ -32,14 +32,20 @@ public final class CommitConnections {
     private static final int ENTRY_BYTES = 320;
     private static final int TOPIC_BYTES = 96;
 
-    private record Key(String groupId, String senderName, boolean transactional, long connectionNanos) {
+    private enum RequestKind {
+        COMMIT,
+        TRANSACTIONAL_COMMIT,
+        DELETION
+    }
+
+    private record Key(String groupId, String senderName, RequestKind kind, long connectionNanos) {
         static final Comparator<Key> ORDER = Comparator.comparing(Key::groupId)
                 .thenComparing(Key::senderName)
-                .thenComparing(Key::transactional)
+                .thenComparing(Key::kind)
                 .thenComparingLong(Key::connectionNanos);
 
         Key withConnection(long otherNanos) {
-            return new Key(groupId, senderName, transactional, otherNanos);
+            return new Key(groupId, senderName, kind, otherNanos);
         }
     }
 
@@ -103,7 +109,11 @@ public final class CommitConnections {
             connections.put(request.memberId(), sender.connectionNanos());
         } else {
             admitPartitions(
-                    new Key(request.groupId(), sender.name(), sender.producer() != null, sender.connectionNanos()),
+                    new Key(
+                            request.groupId(),
+                            sender.name(),
+                            sender.producer() == null ? RequestKind.COMMIT : RequestKind.TRANSACTIONAL_COMMIT,
+                            sender.connectionNanos()),
                     group == null ? Long.MIN_VALUE : Math.max(minConnectionNanos, newestEvictedConnectionNanos),
                     offsets);
         }
@@ -114,17 +124,32 @@ public final class CommitConnections {
         // An entry is evicted before those of later commits.
         boolean mayBeDelayed =
                 (existing == null && key.connectionNanos() < minConnectionNanos) || hasNewerConnection(key, offsets);
-        if (mayBeDelayed && !key.transactional()) {
+        if (mayBeDelayed && key.kind() == RequestKind.COMMIT) {
             throw createRefusal(Errors.NETWORK_EXCEPTION, key.groupId());
         }
-        Entry entry = existing == null ? new Entry() : existing;
-        // A producer has one such request in flight, so its retry proves that it still uses the connection.
+        admitUnlessDelayed(key, mayBeDelayed, offsets, Errors.CONCURRENT_TRANSACTIONS);
+    }
+
+    /** Records the connection of a deletion of offsets or of a group, or throws if its sender may have repeated it on a newer one. */
+    void admitDeletion(String groupId, CommitSender sender) {
+        Key key = new Key(groupId, sender.name(), RequestKind.DELETION, sender.connectionNanos());
+        admitUnlessDelayed(
+                key,
+                !listEntriesAfter(key, key.connectionNanos()).isEmpty(),
+                List.of(),
+                Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+
+    private void admitUnlessDelayed(Key key, boolean mayBeDelayed, List<CommittedOffset> offsets, Errors error) {
+        Entry entry = Objects.requireNonNullElseGet(entries.get(key), Entry::new);
+        // A producer or an administrator has one such request in flight, so its retry proves that it still uses the
+        // connection.
         entry.awaitsRetry = mayBeDelayed && !entry.awaitsRetry;
         storeEntry(key, entry, offsets);
         if (entry.awaitsRetry) {
-            throw createRefusal(Errors.CONCURRENT_TRANSACTIONS, key.groupId());
+            throw createRefusal(error, key.groupId());
         }
-        if (key.transactional()) {
+        if (key.kind() != RequestKind.COMMIT) {
             listEntriesAfter(key, Long.MIN_VALUE).forEach(other -> other.awaitsRetry = false);
         }
     }
@@ -174,6 +199,6 @@ public final class CommitConnections {
     private static RequestException createRefusal(Errors error, String groupId) {
         return new RequestException(
                 error,
-                "The sender may have committed later offsets of groupId=%s on a newer connection".formatted(groupId));
+                "The sender may have sent later requests for groupId=%s on a newer connection".formatted(groupId));
     }
 }

@@ -4,7 +4,7 @@ import io.tierlog.coordinator.participant.ProducerIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The origin of an offset commit.
+ * The origin of an offset commit or deletion.
  *
  * @param name the transactional id of {@code producer}, or else the client id
  * @param producer null unless the commit is part of a transaction

@@ -184,7 +184,9 @@ public final class OffsetRequests {
         return response;
     }
 
-    public List<OffsetDeleteResponseTopic> deleteOffsets(String groupId, List<OffsetDeleteRequestTopic> topics) {
+    public List<OffsetDeleteResponseTopic> deleteOffsets(
+            String groupId, List<OffsetDeleteRequestTopic> topics, CommitSender sender) {
+        connections.admitDeletion(groupId, sender);
         Group group = table.requireGroup(groupId);
         Set<String> subscribedTopics = group.getMembership()
                 .findSubscribedTopics()
@@ -225,7 +227,8 @@ public final class OffsetRequests {
     }
 
     /** Like {@link AdminRequests#deleteGroup}, and also cancels the group's staged offsets. */
-    public String deleteGroup(String groupId) {
+    public String deleteGroup(String groupId, CommitSender sender) {
+        connections.admitDeletion(groupId, sender);
         AdminRequests.deleteGroup(table, groupId);
         stagedOffsets.cancelOffsets(groupId, stagedOffsets.listStagedPartitions(groupId).stream());
         return groupId;

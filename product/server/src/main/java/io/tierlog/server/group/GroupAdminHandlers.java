@@ -92,7 +92,7 @@ public final class GroupAdminHandlers {
                         context,
                         request.data().groupsNames().stream().distinct().toList(),
                         groupId -> access.accessGroup(context, groupId, AclOperation.DELETE)
-                                .deleteGroup(groupId)
+                                .deleteGroup(groupId, GroupRequests.createSender(context))
                                 .thenApply(new DeleteGroupsResponseData.DeletableGroupResult()::setGroupId),
                         (groupId, code, message) -> new DeleteGroupsResponseData.DeletableGroupResult()
                                 .setGroupId(groupId)

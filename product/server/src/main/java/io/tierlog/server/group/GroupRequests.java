@@ -1,5 +1,6 @@
 package io.tierlog.server.group;
 
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import java.util.ArrayList;
@@ -19,6 +20,10 @@ final class GroupRequests {
     private static final int BATCH_SIZE = 16;
 
     private GroupRequests() {}
+
+    static CommitSender createSender(RequestContext context) {
+        return new CommitSender(context.header().clientId(), null, context.connectionNanos());
+    }
 
     /** Returns the results in the order of {@code entries}. */
     static <E, R> CompletableFuture<List<R>> runForEach(

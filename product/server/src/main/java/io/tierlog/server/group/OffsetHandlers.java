@@ -57,7 +57,7 @@ public final class OffsetHandlers {
             RequestContext context, OffsetCommitRequest request) {
         OffsetCommitRequestData data = request.data();
         GroupCoordinator coordinator = access.accessGroup(context, data.groupId(), AclOperation.READ);
-        CommitSender sender = new CommitSender(context.header().clientId(), null, context.connectionNanos());
+        CommitSender sender = GroupRequests.createSender(context);
         return commitAllowedTopics(context, data, allowed -> coordinator.commitOffsets(allowed, sender))
                 .whenComplete((_, failure) -> {
                     if (context.clientConnection() != null && requiresNewConnection(failure)) {
@@ -187,7 +187,8 @@ public final class OffsetHandlers {
         }
         // The client may know a new topic or partition before this broker does.
         return metadata.refreshImage()
-                .thenCompose(_ -> coordinator.deleteOffsets(request.data().groupId(), allowedTopics))
+                .thenCompose(_ -> coordinator.deleteOffsets(
+                        request.data().groupId(), allowedTopics, GroupRequests.createSender(context)))
                 .thenApplyAsync(
                         results -> {
                             OffsetDeleteResponseData response = new OffsetDeleteResponseData();

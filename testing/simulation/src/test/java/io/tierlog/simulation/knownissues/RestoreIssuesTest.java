@@ -4,6 +4,7 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.ExpectedFailure;
@@ -153,7 +154,8 @@ class RestoreIssuesTest extends KnownIssueFixture {
         assertThat(commitOffset("deleted", 100)).isTrue();
         cluster.flushPartition(offsetsPartition, false);
         refuseStoreCalls(isRefused);
-        assertThat(callCoordinator(coordinator -> coordinator.deleteGroup("deleted")))
+        assertThat(callCoordinator(
+                        coordinator -> coordinator.deleteGroup("deleted", new CommitSender("admin", null, 0))))
                 .isPresent();
         commitOffsetsUntil(() -> !getRemoteLog(offsetsPartition).gaps().isEmpty());
         runForSeconds(120);

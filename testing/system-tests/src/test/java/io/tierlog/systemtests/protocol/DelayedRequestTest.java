@@ -18,12 +18,16 @@ import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -70,6 +74,25 @@ class DelayedRequestTest {
                         .isInstanceOf(EOFException.class);
                 assertThat(fetchStableOffset(groupId)).isEqualTo(20);
                 assertThat(commitOffset(current, groupId, epoch, 0, 30)).isEqualTo(Errors.NONE);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BROKER,false", "BROKER,true", "READER,true"})
+    void keepsACommitThatFollowsTheRetryOfADeletion(NodeName.Kind nodeKind, boolean deletesGroup) throws Exception {
+        String groupId = "deleted-" + nodeKind + "-" + deletesGroup;
+        try (RawConnection abandoned = openConnection(nodeKind)) {
+            assertThat(commitOffset(abandoned, groupId, -1, 0, 5)).isEqualTo(Errors.NONE);
+            try (RawConnection current = openConnection(nodeKind)) {
+                assertThat(deleteOffset(current, groupId, deletesGroup)).isEqualTo(Errors.NONE);
+                assertThat(commitOffset(current, groupId, -1, 0, 20)).isEqualTo(Errors.NONE);
+
+                assertThat(deleteOffset(abandoned, groupId, deletesGroup))
+                        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+                assertThat(fetchStableOffset(groupId)).isEqualTo(20);
+                // Only a client that still uses the connection repeats the request.
+                assertThat(deleteOffset(abandoned, groupId, deletesGroup)).isEqualTo(Errors.NONE);
             }
         }
     }
@@ -143,6 +166,22 @@ class DelayedRequestTest {
                 9);
         return Errors.forCode(
                 response.topics().getFirst().partitions().getFirst().errorCode());
+    }
+
+    private static Errors deleteOffset(RawConnection connection, String groupId, boolean deletesGroup)
+            throws IOException {
+        if (deletesGroup) {
+            DeleteGroupsResponseData response =
+                    connection.call(new DeleteGroupsRequestData().setGroupsNames(List.of(groupId)), 2);
+            return Errors.forCode(response.results().find(groupId).errorCode());
+        }
+        var request = new OffsetDeleteRequestData().setGroupId(groupId);
+        request.topics()
+                .add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition())));
+        return Errors.forCode(
+                connection.<OffsetDeleteResponseData>call(request, 0).errorCode());
     }
 
     private static void beginTransaction(RawConnection connection, InitProducerIdResponseData producer, long offset)

@@ -1,0 +1,13 @@
+# A delayed deletion removed later commits
+
+**Found by** a developer (a model), who looked for the cause of the delayed offset commit in other requests. An OffsetDelete or DeleteGroups request that
+arrived after its client had repeated it on a new connection deleted the offsets that were committed in between.
+
+**Fix.** `CommitConnections` also records the connections of deletions. One on an older connection than an earlier deletion with the same group and client id gets a
+retriable error, and only its retry takes effect. Closing the connection, as for commits, would make the other groups of the request fail with "not found" at the retry.
+
+**Test.** `DelayedRequestTest.keepsACommitThatFollowsTheRetryOfADeletion`.
+
+**Cost.** One retry if two administrators with one client id delete in the same group within 15 minutes.
+
+**Remains.** The record is in memory, so it does not cover a request that is delayed while the coordinator moves away and back.
