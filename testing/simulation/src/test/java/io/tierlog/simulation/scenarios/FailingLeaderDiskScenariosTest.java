@@ -19,7 +19,8 @@ class FailingLeaderDiskScenariosTest extends SimulatedScenarioFixture {
     void servesRecordsThatOnlyTheFollowersCanRead() {
         startWithUncachedRecords();
 
-        leader.allowIoFailures();
+        // This permits the end of the process, and a failure of its next start.
+        leader.setInaccessiblePaths(_ -> false);
         leader.getNode().getDisk().setReadsFailing(true);
         SimulatedConsumer consumer = new SimulatedConsumer(cluster, checker, "audit", List.of(partitionId));
         consumer.startConsuming();

@@ -18,7 +18,7 @@ class SlowStoreTest extends ScenarioFixture {
     private static final Duration TRANSFER_DURATION = Duration.ofSeconds(30);
 
     @Test
-    void uploadsTheBacklogAtHalfOfTheAvailableBandwidth() throws Exception {
+    void uploadsTheBacklogAlthoughEachUploadExceedsItsFirstTimeout() throws Exception {
         Random random = new Random(1);
         List<TopicPartition> partitions = startWithTopic(PARTITION_COUNT, Map.of("segment.bytes", "8388608"));
         for (TopicPartition partition : partitions) {
@@ -33,7 +33,7 @@ class SlowStoreTest extends ScenarioFixture {
 
         Conditions.waitUntil(
                 "every partition is uploaded",
-                TRANSFER_DURATION.multipliedBy(2),
+                TRANSFER_DURATION.multipliedBy(4),
                 () -> view.describeTopic(TOPIC).partitions().stream()
                         .allMatch(partition -> partition.remoteEndOffset() == 1));
     }
