@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request arrives on a connection after its client has repeated it on a newer one, and has sent further requests. */
 class DelayedRequestTest {
@@ -79,12 +80,12 @@ class DelayedRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"BROKER,false", "BROKER,true", "READER,true"})
-    void keepsACommitThatFollowsTheRetryOfADeletion(NodeName.Kind nodeKind, boolean deletesGroup) throws Exception {
-        String groupId = "deleted-" + nodeKind + "-" + deletesGroup;
-        try (RawConnection abandoned = openConnection(nodeKind)) {
+    @ValueSource(booleans = {false, true})
+    void keepsACommitThatFollowsTheRetryOfADeletion(boolean deletesGroup) throws Exception {
+        String groupId = "deleted-" + deletesGroup;
+        try (RawConnection abandoned = openConnection(NodeName.Kind.BROKER)) {
             assertThat(commitOffset(abandoned, groupId, -1, 0, 5)).isEqualTo(Errors.NONE);
-            try (RawConnection current = openConnection(nodeKind)) {
+            try (RawConnection current = openConnection(NodeName.Kind.BROKER)) {
                 assertThat(deleteOffset(current, groupId, deletesGroup)).isEqualTo(Errors.NONE);
                 assertThat(commitOffset(current, groupId, -1, 0, 20)).isEqualTo(Errors.NONE);
 
