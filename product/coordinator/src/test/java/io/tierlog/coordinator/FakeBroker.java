@@ -389,6 +389,8 @@ final class FakeBroker implements CoordinatorHost {
                 null,
                 0,
                 List.of(),
+                0,
+                0,
                 0);
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = new MetadataImage(

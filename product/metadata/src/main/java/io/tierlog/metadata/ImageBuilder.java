@@ -145,7 +145,10 @@ final class ImageBuilder {
                         advanced.partitionId(),
                         log -> log.advanceLogStart(advanced.logStartOffset(), advanced.expiredPageBytes()));
             case MetadataRecord.GapRecorded(PartitionId partitionId, OffsetRange gap, boolean isHole) -> {
-                changeRemoteLog(partitionId, log -> log.recordGap(gap, isHole));
+                TailRecovery recovery = getPartition(partitionId).state().recovery();
+                boolean skipsTailObjects = (recovery != null && recovery.skipsUnreadable())
+                        || tail.findSealedEnd(partitionId).endOffset() > gap.startOffset();
+                changeRemoteLog(partitionId, log -> log.recordGap(gap, isHole, skipsTailObjects));
                 unpublishedGaps = unpublishedGaps.plus(partitionId, new UnpublishedGap(gap, position.index()));
             }
             case MetadataRecord.UploadsSkipped skipped ->

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param hiddenRanges the records directly below {@code logStartOffset} that an undelete can make visible, in offset order
  * @param damagedRanges the offsets whose object or page the latest check found missing or corrupt; see {@link DamagedRanges}
  * @param undeletedEndOffset the highest {@code logStartOffset} that an undelete has lowered, or 0
+ * @param lostEndOffset the end of the last gap of a recovery, or 0; read it with {@link #findLostEndOffset}
+ * @param lostUploadEndOffset the end of the last such gap that may have records which had reached the bucket, or 0. No other
+ *     gap has a record that was acknowledged with {@code remote.ack.enable}
  */
 public record RemoteLog(
         long logStartOffset,
@@ -43,7 +46,9 @@ public record RemoteLog(
         @AddedField @Nullable CompactionState compaction,
         @AddedField long holeEndOffset,
         @AddedField List<OffsetRange> damagedRanges,
-        @AddedField long undeletedEndOffset) {
+        @AddedField long undeletedEndOffset,
+        @AddedField long lostEndOffset,
+        @AddedField long lostUploadEndOffset) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 
@@ -76,6 +81,8 @@ public record RemoteLog(
                 null,
                 0,
                 List.of(),
+                0,
+                0,
                 0);
     }
 
@@ -96,6 +103,8 @@ public record RemoteLog(
                 null,
                 0,
                 List.of(),
+                0,
+                0,
                 0);
     }
 
@@ -131,12 +140,16 @@ public record RemoteLog(
         return gaps.stream().filter(gap -> gap.endOffset() > supersededOffset).toList();
     }
 
-    /** Returns the end of the last of {@link #listLostRanges}, or 0. */
+    /**
+     * Returns the end of the last gap of a recovery, or 0. No checkpoint, deletion or restore lowers it. Metadata before version 3
+     * has only the gaps.
+     */
     public long findLostEndOffset() {
         return gaps.isEmpty() || gaps.getLast().endOffset() <= supersededOffset
-                ? 0
+                ? lostEndOffset
                 : gaps.getLast().endOffset();
     }
+
     /** Returns the position of a log that ends where this chain ends. */
     public LogPosition getEndPosition() {
         return new LogPosition(

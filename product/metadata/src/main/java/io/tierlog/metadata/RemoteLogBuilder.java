@@ -31,6 +31,8 @@ final class RemoteLogBuilder {
     private long reservedEndOffset;
     private long holeEndOffset;
     private long undeletedEndOffset;
+    private long lostEndOffset;
+    private long lostUploadEndOffset;
     private List<HiddenRange> hiddenRanges;
     private long retainedStartOffset;
     private @Nullable CompactionState compaction;
@@ -50,6 +52,8 @@ final class RemoteLogBuilder {
         reservedEndOffset = log.reservedEndOffset();
         hiddenRanges = log.hiddenRanges();
         undeletedEndOffset = log.undeletedEndOffset();
+        lostEndOffset = log.findLostEndOffset();
+        lostUploadEndOffset = log.lostUploadEndOffset();
         retainedStartOffset = log.getRetainedStartOffset();
         compaction = log.compaction();
         holeEndOffset = log.holeEndOffset();
@@ -72,7 +76,9 @@ final class RemoteLogBuilder {
                 compaction,
                 holeEndOffset,
                 removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset),
-                undeletedEndOffset);
+                undeletedEndOffset,
+                lostEndOffset,
+                lostUploadEndOffset);
     }
 
     void recordCheck(OffsetRange offsets, boolean isDamaged) {
@@ -204,11 +210,15 @@ final class RemoteLogBuilder {
                 Objects.requireNonNullElse(compaction, CompactionState.NONE).withCompletedPass(pass);
     }
 
-    void recordGap(OffsetRange gap, boolean isHole) {
+    void recordGap(OffsetRange gap, boolean isHole, boolean skipsTailObjects) {
         requireChainEnd(gap.startOffset());
         if (isHole) {
             holeEndOffset = gap.endOffset();
         }
+        if (isHole || skipsTailObjects) {
+            lostUploadEndOffset = gap.endOffset();
+        }
+        lostEndOffset = gap.endOffset();
         gaps = appendElement(gaps, gap);
         endOffset = gap.endOffset();
         // The checkpoint may be among the lost records.

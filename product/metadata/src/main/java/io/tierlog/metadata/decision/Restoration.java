@@ -1,5 +1,6 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
@@ -111,13 +112,24 @@ public final class Restoration {
                         log.gaps(),
                         List.of(),
                         List.of(),
-                        0,
+                        findSupersededGapEnd(log),
                         RemoteLog.NO_RESERVATION,
                         log.hiddenRanges(),
                         log.compaction(),
                         log.holeEndOffset(),
                         log.damagedRanges(),
-                        log.undeletedEndOffset()));
+                        log.undeletedEndOffset(),
+                        log.findLostEndOffset(),
+                        log.lostUploadEndOffset()));
+    }
+
+    /** Returns the end of the last superseded gap, or 0. A skipped upload must not become a lost range. */
+    private static long findSupersededGapEnd(RemoteLog log) {
+        return log.gaps().stream()
+                .mapToLong(OffsetRange::endOffset)
+                .filter(endOffset -> endOffset <= log.supersededOffset())
+                .max()
+                .orElse(0);
     }
 
     /**

@@ -20,12 +20,11 @@ import org.junit.jupiter.api.Test;
 /** Open bugs of {@code restore}. */
 class RestoreIssuesTest extends KnownIssueFixture {
     @Test
-    @ExpectedFailure("After a restore, a coordinator replays the records before a range whose upload was skipped")
     void revivesNoDeletedGroup() {
         restoreAfterSkippedUploads(call -> call.key().startsWith("data/"));
 
         long offset = fetchCommittedOffset("deleted");
-        assertPromise(() -> assertThat(offset).isEqualTo(-1));
+        assertThat(offset).isEqualTo(-1);
     }
 
     @Test

@@ -91,7 +91,6 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A checkpoint hides the gap in which the staged offsets of a transaction were lost")
     void commitsNoTransactionWithoutItsOffsets() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
@@ -110,9 +109,7 @@ class TransactionIssuesTest extends KnownIssueFixture {
         boolean visible = transactions.isVisible(transaction, orders);
         boolean hasOffset = transactions.hasCommittedOffset(producer, transaction);
 
-        assertPromise(() -> assertThat(hasOffset)
-                .as("offset committed, with visible=%s", visible)
-                .isEqualTo(visible));
+        assertThat(hasOffset).as("offset committed, with visible=%s", visible).isEqualTo(visible);
     }
 
     @Test
