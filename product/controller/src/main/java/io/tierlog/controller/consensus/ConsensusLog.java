@@ -52,6 +52,12 @@ public interface ConsensusLog {
      */
     CompletableFuture<Boolean> appendEntry(byte[] entry);
 
+    /**
+     * Starts to hand the leadership to a follower that answers, and does not block. Without such a follower, or if this
+     * controller is not the leader, nothing changes. {@link StateMachine#onLeadershipChanged} reports a success.
+     */
+    void requestLeadershipTransfer();
+
     /** Returns why this controller neither leads nor follows a leader, or null. It does not block. */
     default @Nullable String findWaitReason() {
         return null;

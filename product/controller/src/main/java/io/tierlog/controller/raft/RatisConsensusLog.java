@@ -118,6 +118,17 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         }
     }
 
+    @Override
+    public void requestLeadershipTransfer() {
+        Thread.startVirtualThread(() -> {
+            try {
+                resignLeadership();
+            } catch (IOException e) {
+                LOG.info("Cannot transfer controller leadership: {}", e.getMessage());
+            }
+        });
+    }
+
     /** Sets the function that adds an operator's command to the audit log. */
     public void setAuditRecorder(Function<AuditAction, CompletableFuture<Void>> recorder) {
         auditRecorder = recorder;

@@ -40,6 +40,21 @@ class RatisConsensusLogTest extends QuorumFixture {
     }
 
     @Test
+    void transfersLeadershipOnRequest() throws Exception {
+        startQuorum();
+        appendEntries(1);
+        RaftTestNode formerLeader = waitForLeader();
+
+        waitUntil(() -> {
+            formerLeader.getLog().requestLeadershipTransfer();
+            return nodes.stream().anyMatch(node -> !node.equals(formerLeader) && node.isLeader());
+        });
+
+        appendEntries(1);
+        waitUntilAllNodesAgree();
+    }
+
+    @Test
     void appliesEntriesWhileItWritesASnapshot() throws Exception {
         SortedMap<Integer, Endpoint> soleAddress = addresses.headMap(2);
         RaftTestNode node = new RaftTestNode(new RaftConfig(

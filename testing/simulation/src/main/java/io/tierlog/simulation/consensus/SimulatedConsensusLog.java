@@ -47,6 +47,11 @@ final class SimulatedConsensusLog implements ConsensusLog {
         return result;
     }
 
+    @Override
+    public void requestLeadershipTransfer() {
+        quorum.transferLeadership(this);
+    }
+
     SimulatedNode getNode() {
         return node;
     }

@@ -105,9 +105,23 @@ public final class SimulatedQuorum {
     /** Elects a random member at once. The former leader is notified within two seconds. */
     public void changeLeader() {
         removeLeader();
-        List<SimulatedConsensusLog> candidates = membersByNodeName.values().stream()
+        electLeader(membersByNodeName.values().stream()
+                .filter(this::reachesMajority)
+                .toList());
+    }
+
+    void transferLeadership(SimulatedConsensusLog requester) {
+        List<SimulatedConsensusLog> successors = membersByNodeName.values().stream()
+                .filter(member -> !member.equals(requester) && areConnected(requester, member))
                 .filter(this::reachesMajority)
                 .toList();
+        if (requester.equals(leader) && !successors.isEmpty()) {
+            removeLeader();
+            electLeader(successors);
+        }
+    }
+
+    private void electLeader(List<SimulatedConsensusLog> candidates) {
         if (!candidates.isEmpty()) {
             SimulatedConsensusLog winner = candidates.get(random.nextInt(candidates.size()));
             leader = winner;
