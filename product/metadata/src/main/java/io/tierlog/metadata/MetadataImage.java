@@ -170,8 +170,14 @@ public record MetadataImage(
         return topic != null && topic.name().equals(name) ? topic : null;
     }
 
-    /** The offsets topic holds the decisions of the transactions on topics with {@code remote.ack.enable}. */
+    /**
+     * Returns whether tail objects may hold records of {@code topic} whose acknowledgement relies on them. The offsets topic holds
+     * the commits and transaction decisions of the topics with {@code remote.ack.enable}.
+     */
     public boolean hasRemoteAcknowledgements(Topic topic) {
+        if (tail.streams().values().stream().anyMatch(TailStream::requiresSeal)) {
+            return true;
+        }
         return topic.name().equals(Topic.OFFSETS_TOPIC_NAME)
                 ? topics.values().stream().anyMatch(other -> other.config().remoteAckEnabled())
                 : topic.config().remoteAckEnabled();

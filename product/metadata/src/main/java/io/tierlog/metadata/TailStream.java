@@ -1,5 +1,6 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.AddedField;
 import java.util.List;
 
 /**
@@ -9,7 +10,9 @@ import java.util.List;
  * @param trimIndex the index of the entry that set {@code trimSequence}
  * @param endSequence the sequence of the seal, or {@link #UNSEALED}
  * @param extents the records of a sealed stream that were not redundant when its last object was written
- * @param statusTimeMs the cluster time of the last change of {@code status}
+ * @param statusTimeMs the cluster time of the last change of {@code status}, or of the last progress towards the seal
+ * @param requiresSeal a topic has switched {@code remote.ack.enable} off while the stream was unsealed, so the stream may have
+ *     the only copy of records that were acknowledged with it
  */
 public record TailStream(
         long streamId,
@@ -20,7 +23,8 @@ public record TailStream(
         long trimSequence,
         long trimIndex,
         long endSequence,
-        List<TailExtent> extents) {
+        List<TailExtent> extents,
+        @AddedField boolean requiresSeal) {
     public static final long UNSEALED = Long.MAX_VALUE;
 
     /** The states of a stream, in the order in which it passes them; it may skip {@link #RETIRED}. */
@@ -54,7 +58,13 @@ public record TailStream(
                 trimSequence,
                 trimIndex,
                 endSequence,
-                extents);
+                extents,
+                requiresSeal);
+    }
+
+    public TailStream withRequiredSeal() {
+        return new TailStream(
+                streamId, brokerId, brokerEpoch, status, statusTimeMs, trimSequence, trimIndex, endSequence, extents, true);
     }
 
     public TailStream withSeal(long sequence, List<TailExtent> sealedExtents, long clusterTimeMs) {
@@ -67,7 +77,8 @@ public record TailStream(
                 trimSequence,
                 trimIndex,
                 sequence,
-                sealedExtents);
+                sealedExtents,
+                false);
     }
 
     TailStream withTrim(long sequence, long index) {
@@ -80,6 +91,7 @@ public record TailStream(
                 sequence,
                 index,
                 endSequence,
-                sequence == endSequence ? List.of() : extents);
+                sequence == endSequence ? List.of() : extents,
+                requiresSeal);
     }
 }

@@ -120,20 +120,34 @@ final class TailSealer {
 
         Consumer<Throwable> onFailure = error -> scheduleRetry(streamId, sealing, error);
         generationCheck.checkGeneration(
-                _ -> loop.handleCompletion(
-                        findEnd(
-                                TailKey.formatStreamPrefix(clusterId, streamId),
-                                null,
-                                new StreamEnd(stream.trimSequence(), false, null)),
-                        end -> {
-                            if (end.hasSeal()) {
-                                readExtents(streamId, sealing, end);
-                            } else {
-                                writeSeal(new TailKey(clusterId, streamId, end.sequence()), sealing);
-                            }
-                        },
-                        onFailure),
+                _ -> {
+                    reportProgress(streamId, sealing);
+                    loop.handleCompletion(
+                            findEnd(
+                                    TailKey.formatStreamPrefix(clusterId, streamId),
+                                    null,
+                                    new StreamEnd(stream.trimSequence(), false, null)),
+                            end -> {
+                                reportProgress(streamId, sealing);
+                                if (end.hasSeal()) {
+                                    readExtents(streamId, sealing, end);
+                                } else {
+                                    writeSeal(new TailKey(clusterId, streamId, end.sequence()), sealing);
+                                }
+                            },
+                            onFailure);
+                },
                 onFailure);
+    }
+
+    /** Keeps the elections waiting while the store answers, unless the attempts fail repeatedly at a later call. */
+    private void reportProgress(long streamId, Sealing sealing) {
+        TailStream stream = host.getImage().tail().getStream(streamId);
+        if (stream != null
+                && stream.statusTimeMs() < host.getImage().clusterTimeMs()
+                && sealing.failureCount < MAX_AWAITED_FAILURE_COUNT) {
+            host.proposeDecision(entry -> entry.getTailDecisions().recordSealProgress(streamId), () -> {});
+        }
     }
 
     /** A broker that is cut off from the controllers still writes, so a taken key is followed by the next without a listing. */
@@ -142,6 +156,7 @@ final class TailSealer {
                 store.putObjectIfAbsent(key.formatKey(), ByteBuffer.allocate(0)),
                 isWritten -> {
                     if (isWritten) {
+                        reportProgress(key.streamId(), sealing);
                         startAttempt(key.streamId(), sealing);
                     } else {
                         writeSeal(new TailKey(key.clusterId(), key.streamId(), key.sequence() + 1), sealing);

@@ -265,7 +265,7 @@ final class Elections {
         TailDecisions tail = new TailDecisions(entry);
         boolean requiresStore = change.getState().restoreReportCount() > 0
                 || entry.getImage().hasRemoteAcknowledgements(entry.requireTopic(partitionId.topicId()));
-        return requiresStore ? tail.abandonStreams(partitionId) : tail.abandonEndedStreams(partitionId);
+        return requiresStore ? tail.replaceStreams(partitionId) : tail.abandonEndedStreams(partitionId);
     }
 
     /** Returns whether the best log of a restored assignment is deleted, or is behind the log of an unassigned broker. */

@@ -21,6 +21,9 @@ public final class TailDecisions {
     /** How long an election that does not depend on the store waits for a seal. */
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(3);
 
+    /** How long an election waits for a running broker to replace its stream, before it abandons that stream. */
+    private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(10);
+
     private final PendingEntry entry;
 
     TailDecisions(PendingEntry entry) {
@@ -49,8 +52,28 @@ public final class TailDecisions {
     }
 
     /**
+     * Like {@link #abandonStreams}, but a running broker writes to its stream until it has the next one. That takes a quorum and two
+     * snapshots, for which its other partitions must not wait.
+     */
+    boolean replaceStreams(PartitionId partitionId) {
+        List<TailStream> streams = entry.getImage().tail().listUnsealedStreams(partitionId);
+        for (TailStream stream : streams) {
+            if (!stream.isWritable()) {
+                continue;
+            }
+            if (!isRunning(stream.brokerId(), stream.brokerEpoch())
+                    || (stream.status() == Status.RETIRED && hasExpired(stream, REPLACEMENT_TIMEOUT))) {
+                changeStatus(stream, Status.ABANDONED);
+            } else if (stream.status() == Status.OPEN) {
+                changeStatus(stream, Status.RETIRED);
+            }
+        }
+        return streams.isEmpty();
+    }
+
+    /**
      * Like {@link #abandonStreams}, but only for the brokers that have ended or are fenced. A stream counts as sealed after {@link
-     * #SEAL_TIMEOUT}, so that a store outage does not block the caller.
+     * #SEAL_TIMEOUT} without progress, so that a store outage does not block the caller.
      */
     boolean abandonEndedStreams(PartitionId partitionId) {
         boolean isComplete = true;
@@ -61,10 +84,17 @@ public final class TailDecisions {
             if (stream.isWritable()) {
                 changeStatus(stream, Status.ABANDONED);
             }
-            isComplete &= !stream.isWritable()
-                    && entry.getImage().clusterTimeMs() - stream.statusTimeMs() >= SEAL_TIMEOUT.toMillis();
+            isComplete &= !stream.isWritable() && hasExpired(stream, SEAL_TIMEOUT);
         }
         return isComplete;
+    }
+
+    /** Restarts the {@link #SEAL_TIMEOUT} of an abandoned stream, because the store has answered a call of its sealing. */
+    public void recordSealProgress(long streamId) {
+        TailStream stream = entry.getImage().tail().getStream(streamId);
+        if (stream != null && stream.status() == Status.ABANDONED) {
+            changeStatus(stream, Status.ABANDONED);
+        }
     }
 
     /** Records the seal at {@code sequence}, unless a trim has passed it: that key was then absent because it had been deleted. */
@@ -103,6 +133,14 @@ public final class TailDecisions {
         return tail.nextStreamId();
     }
 
+    /** Keeps the protection of {@code remote.ack.enable} until the existing streams are sealed, and starts their replacement. */
+    void requireSeals() {
+        retireStreams();
+        entry.getImage().tail().streams().values().stream()
+                .filter(stream -> !stream.hasSeal() && !stream.requiresSeal())
+                .forEach(stream -> entry.addRecord(new MetadataRecord.TailStreamChanged(stream.withRequiredSeal())));
+    }
+
     TailStream registerStream(ControllerRequest.RegisterTailStream request) {
         if (!isRunning(request.brokerId(), request.brokerEpoch())) {
             throw new RequestException(
@@ -130,7 +168,8 @@ public final class TailDecisions {
                 0,
                 MetadataPosition.NONE.index(),
                 TailStream.UNSEALED,
-                List.of());
+                List.of(),
+                false);
         entry.addRecord(new MetadataRecord.TailStreamChanged(stream));
         return stream;
     }
@@ -158,6 +197,10 @@ public final class TailDecisions {
         if (!extents.isEmpty()) {
             entry.addRecord(new MetadataRecord.TailEndsConfirmed(extents));
         }
+    }
+
+    private boolean hasExpired(TailStream stream, Duration timeout) {
+        return entry.getImage().clusterTimeMs() - stream.statusTimeMs() >= timeout.toMillis();
     }
 
     private boolean isRunning(int brokerId, long brokerEpoch) {

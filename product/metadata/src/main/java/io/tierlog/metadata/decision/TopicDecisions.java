@@ -132,6 +132,9 @@ final class TopicDecisions {
             settingsBudget.applyChange(topic.config(), config, request.validateOnly(), () -> {
                 entry.addRecord(new MetadataRecord.TopicChanged(topic.topicId(), topic.name(), config));
                 deletions.recordRetentionChange(topic, config);
+                if (topic.config().remoteAckEnabled() && !config.remoteAckEnabled()) {
+                    new TailDecisions(entry).requireSeals();
+                }
             });
         }
     }

@@ -17,10 +17,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ConditionalWriteCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ConditionalWriteCheck.class);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration REPETITION_DELAY = Duration.ofSeconds(10);
-    private static final int MAX_CONCURRENT_ATTEMPTS = 3;
-
+    
     private final EventLoop loop;
     private final ObjectStore store;
     private final StoreHealth health;
@@ -59,8 +57,10 @@ final class ConditionalWriteCheck {
         if (passed) {
             return;
         }
-        loop.schedule(failed ? REPETITION_DELAY : RETRY_DELAY, this::runCheck);
-        if (runningAttemptCount == MAX_CONCURRENT_ATTEMPTS) {
+        loop.schedule(
+                failed ? REPETITION_DELAY.toNanos() : HedgeSchedule.computeDelayNanos(runningAttemptCount + 1, 0),
+                this::runCheck);
+        if (runningAttemptCount == HedgeSchedule.MAX_CONCURRENT_ATTEMPTS) {
             return;
         }
         runningAttemptCount++;

@@ -7,7 +7,6 @@ import io.tierlog.common.io.Timer;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.health.StoreHealth;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  * hedged, because the stream cannot go on without it. Owned by the uploader's event loop.
  */
 final class TailWrite {
-    private static final int MAX_CONCURRENT_ATTEMPTS = 3;
-    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
-
-    /** An attempt is slow below 20 MB/s. */
-    private static final long HEDGE_DELAY_NANOS_PER_BYTE = 50;
-
     private final EventLoop loop;
     private final ObjectStore store;
     private final StoreHealth health;
@@ -50,9 +43,9 @@ final class TailWrite {
 
     private void startAttempt() {
         runningAttemptCount++;
-        if (runningAttemptCount < MAX_CONCURRENT_ATTEMPTS) {
-            long delayNanos = MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_NANOS_PER_BYTE * content.readableBytes();
-            timer = loop.schedule(delayNanos * runningAttemptCount * runningAttemptCount, this::startAttempt);
+        if (runningAttemptCount < HedgeSchedule.MAX_CONCURRENT_ATTEMPTS) {
+            timer = loop.schedule(
+                    HedgeSchedule.computeDelayNanos(runningAttemptCount, content.readableBytes()), this::startAttempt);
         }
         ByteBuffer bytes = content.retain().nioBuffer();
         loop.handleCompletion(

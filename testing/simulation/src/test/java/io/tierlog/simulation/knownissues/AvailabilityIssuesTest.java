@@ -34,18 +34,16 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A leader that alone lacks the store keeps its partitions with remote.ack.enable")
     void acceptsWritesWhileOnlyTheLeaderLacksTheStore() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         produceValue(orders, "first");
         disconnectFromStore(getNode(getState(orders).leaderId()));
 
         Optional<Long> offset = tryProduceBatch(orders, createBatch("second"));
-        assertPromise(() -> assertThat(offset).as("acknowledged offset").isPresent());
+        assertThat(offset).as("acknowledged offset").isPresent();
     }
 
     @Test
-    @ExpectedFailure("After three unanswered attempts, the upload of a tail object waits for their timeout")
     void resumesWritesSoonAfterAShortStoreStall() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         produceValue(orders, "first");
@@ -59,8 +57,8 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
 
         produceValue(orders, "third");
 
-        assertPromise(() -> assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
-                .isLessThan(Duration.ofSeconds(5)));
+        assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofSeconds(5));
     }
 
     @Test

@@ -67,7 +67,6 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("An election ignores the bucket if remote.ack.enable has been switched off since the write")
     void keepsARemotelyAcknowledgedRecordAfterTheSettingIsSwitchedOff() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         rollBackDisksAfter(orders, () -> produceValue(orders, VALUE));
@@ -76,7 +75,31 @@ class LostTailIssuesTest extends KnownIssueFixture {
         runForSeconds(15);
 
         Map<Long, String> values = resumeWrites(orders);
-        assertPromise(() -> assertThat(values).containsEntry(1L, VALUE));
+        assertThat(values).containsEntry(1L, VALUE);
+    }
+
+    @Test
+    void electsWithoutTheStoreOnceTheStreamsFromBeforeASwitchOffAreSealed() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(orders, "first");
+        changeSettings(orders, LOCAL_ACK);
+        runForSeconds(10);
+        store.setOutage(true);
+        killBrokers(FIRST_BROKERS);
+        runForSeconds(1);
+        startBrokers(FIRST_BROKERS);
+
+        assertThat(tryProduceBatch(orders, createBatch(VALUE))).contains(1L);
+    }
+
+    @Test
+    void waitsForTheSealsOfASlowStore() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        Duration latency = Duration.ofMillis(1_200);
+        rollBackDisksAfter(orders, () -> produceValue(orders, VALUE), () -> store.setLatency(latency, latency));
+        store.setLatency(Duration.ofMillis(10), Duration.ofMillis(20));
+
+        assertThat(resumeWrites(orders)).containsEntry(1L, VALUE);
     }
 
     @Test
@@ -181,6 +204,10 @@ class LostTailIssuesTest extends KnownIssueFixture {
 
     /** Runs {@code writes} without a quorum, and starts the replicas with their earlier disks during a store outage. */
     private void rollBackDisksAfter(PartitionId partitionId, Runnable writes) {
+        rollBackDisksAfter(partitionId, writes, () -> store.setOutage(true));
+    }
+
+    private void rollBackDisksAfter(PartitionId partitionId, Runnable writes, Runnable storeFault) {
         produceValue(partitionId, "first");
         runForSeconds(5);
         List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream()
@@ -191,7 +218,7 @@ class LostTailIssuesTest extends KnownIssueFixture {
         runForSeconds(3);
         killBrokers(FIRST_BROKERS);
         FIRST_BROKERS.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 1)));
-        store.setOutage(true);
+        storeFault.run();
         cluster.getControllers().startControllers();
         startBrokers(FIRST_BROKERS);
         runForSeconds(15);
