@@ -146,6 +146,7 @@ public final class Broker {
                 config.brokerId(),
                 metadataClient,
                 config.dataDirectory(),
+                tiering.getTailUploader(),
                 logServices.stream().map(LogService::getEventLoop).toList(),
                 () -> shards.stream()
                         .anyMatch(shard -> shard.getReplication().getPacing().hasRecentAppends()),

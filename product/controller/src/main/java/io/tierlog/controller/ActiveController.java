@@ -113,6 +113,7 @@ final class ActiveController implements BucketJobs.Host {
                         environment.random(),
                         detector::hasRecentHeartbeat,
                         detector::cannotReach,
+                        detector::getStoreAccess,
                         logReports,
                         clusterClock::getMaxTimeMs,
                         this::computeMedianClockMs,

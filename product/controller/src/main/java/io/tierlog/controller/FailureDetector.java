@@ -1,10 +1,12 @@
 package io.tierlog.controller;
 
+import io.tierlog.common.StoreAccess;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerDelays;
+import io.tierlog.metadata.wire.ControllerMessage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -107,6 +109,23 @@ final class FailureDetector {
         return session != null && hasRecentHeartbeat(brokerId)
                 ? session.getCondition().delays()
                 : null;
+    }
+
+    StoreAccess getStoreAccess(int brokerId) {
+        BrokerSession session = findSession(brokerId);
+        return session != null && hasRecentHeartbeat(brokerId)
+                ? session.getCondition().storeAccess()
+                : StoreAccess.UNKNOWN;
+    }
+
+    boolean hasBrokerWith(StoreAccess access) {
+        return imageSupplier.get().brokers().keySet().stream().anyMatch(brokerId -> getStoreAccess(brokerId) == access);
+    }
+
+    void requestStoreProbes() {
+        sessionsByStartId.values().stream()
+                .filter(BrokerSession::isSubscribed)
+                .forEach(session -> session.sendMessage(new ControllerMessage.ProbeStore()));
     }
 
     boolean hasUnreachableBroker() {

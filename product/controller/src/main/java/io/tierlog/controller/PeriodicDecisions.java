@@ -1,5 +1,6 @@
 package io.tierlog.controller;
 
+import io.tierlog.common.StoreAccess;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.controller.ProposalQueue.Priority;
 import io.tierlog.metadata.BrokerRegistration;
@@ -106,9 +107,24 @@ final class PeriodicDecisions {
         if (detector.hasUnreachableBroker()) {
             entry.replaceUnreachableLeaders();
         }
+        if (detector.hasBrokerWith(StoreAccess.FAILING)) {
+            detector.requestStoreProbes();
+            replaceLeadersWithoutStore(entry);
+        }
         rates.sampleImage(entry.getImage());
         decideDemotions(entry);
         balanceLeaders(entry);
+    }
+
+    private void replaceLeadersWithoutStore(EntryBuilder entry) {
+        if (detector.hasBrokerWith(StoreAccess.AVAILABLE)) {
+            for (int brokerId : entry.replaceLeadersWithoutStore()) {
+                LOG.warn(
+                        "Moving leaderships away from broker {}: it cannot write to the store, and other replicas can",
+                        brokerId);
+                recordBrokerChange();
+            }
+        }
     }
 
     private void decideDemotions(EntryBuilder entry) {

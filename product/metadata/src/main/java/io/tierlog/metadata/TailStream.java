@@ -64,7 +64,16 @@ public record TailStream(
 
     public TailStream withRequiredSeal() {
         return new TailStream(
-                streamId, brokerId, brokerEpoch, status, statusTimeMs, trimSequence, trimIndex, endSequence, extents, true);
+                streamId,
+                brokerId,
+                brokerEpoch,
+                status,
+                statusTimeMs,
+                trimSequence,
+                trimIndex,
+                endSequence,
+                extents,
+                true);
     }
 
     public TailStream withSeal(long sequence, List<TailExtent> sealedExtents, long clusterTimeMs) {

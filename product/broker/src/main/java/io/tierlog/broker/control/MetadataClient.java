@@ -83,6 +83,7 @@ public final class MetadataClient implements ControllerClient {
     private @Nullable Long challengedBrokerEpoch;
 
     private long brokerEpoch = NO_BROKER_EPOCH;
+    private boolean storeProbeRequested;
     private BrokerCondition condition = BrokerCondition.HEALTHY;
     private boolean stopping;
     private boolean failed;
@@ -163,6 +164,13 @@ public final class MetadataClient implements ControllerClient {
 
     public EventLoop getEventLoop() {
         return loop;
+    }
+
+    /** Returns whether the controller has requested a probe of the store since the last call. Called on the event loop. */
+    public boolean takeStoreProbeRequest() {
+        boolean isRequested = storeProbeRequested;
+        storeProbeRequested = false;
+        return isRequested;
     }
 
     /** Sets the condition that the heartbeats report, and reports a change other than of the delays at once. */
@@ -289,6 +297,7 @@ public final class MetadataClient implements ControllerClient {
                         link,
                         logQuery.apply(partitionId)
                                 .thenApply(hasLog -> new BrokerMessage.LogQueryAnswer(surveyId, hasLog)));
+            case ControllerMessage.ProbeStore _ -> storeProbeRequested = true;
             case ControllerMessage.ReaderList list -> readers = list.readers();
             case ControllerMessage.RegistrationRefused(String reason) ->
                 stopBroker("The controller refused the registration: " + reason);

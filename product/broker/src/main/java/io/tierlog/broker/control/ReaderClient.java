@@ -213,7 +213,7 @@ public final class ReaderClient implements ControllerClient {
                 requests.attachSession(link);
                 joinNextBarrier();
             }
-            case ControllerMessage.ConfirmImage _, ControllerMessage.QueryLog _ ->
+            case ControllerMessage.ConfirmImage _, ControllerMessage.QueryLog _, ControllerMessage.ProbeStore _ ->
                 throw new IOException("it sent " + message + " to a reader");
             case ControllerMessage.ReaderList list -> {
                 readers = list.readers();

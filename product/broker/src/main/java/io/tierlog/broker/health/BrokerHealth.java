@@ -1,9 +1,11 @@
 package io.tierlog.broker.health;
 
 import io.tierlog.broker.control.MetadataClient;
+import io.tierlog.common.StoreAccess;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.StoreProbe;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.MetadataImage;
@@ -11,6 +13,7 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerDelays;
+import io.tierlog.tiering.tail.TailUploader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects the failures that leave a broker's process running: a blocked event loop, an unreachable replication port, and a
+ * Detects the failures that leave a broker's process running: a blocked event loop, an unreachable replication port or store, and a
  * broker that is cut off from its cluster. Its state belongs to the metadata client's loop; the getters are thread-safe.
  */
 public final class BrokerHealth {
@@ -59,6 +62,9 @@ public final class BrokerHealth {
     private final LoopWatchdog watchdog;
     private final PeerMonitor peers;
     private final DelayProbes probes;
+    private final TailUploader tailUploader;
+    private final StoreProbe storeProbe;
+    private long tickCount;
     private final BooleanSupplier hasAppends;
     private int idleTicks = IDLE_TICKS;
     private final Function<Boolean, CompletableFuture<Boolean>> replicaCheck;
@@ -90,6 +96,7 @@ public final class BrokerHealth {
             int brokerId,
             MetadataClient metadataClient,
             Path dataDirectory,
+            TailUploader tailUploader,
             List<EventLoop> servingLoops,
             BooleanSupplier hasAppends,
             Function<Boolean, CompletableFuture<Boolean>> replicaCheck) {
@@ -101,6 +108,8 @@ public final class BrokerHealth {
                 environment.network(), environment.clock(), loop, brokerId, metadataClient::isConnected);
         this.replicaCheck = replicaCheck;
         this.probes = new DelayProbes(environment, dataDirectory);
+        this.tailUploader = tailUploader;
+        this.storeProbe = new StoreProbe(loop, tailUploader::writeProbe);
         this.hasAppends = hasAppends;
         for (DemotionCause cause : DemotionCause.values()) {
             environment
@@ -195,7 +204,8 @@ public final class BrokerHealth {
         condition = new BrokerCondition(
                 (int) Math.min(watchdog.onTick() * TICK_INTERVAL.toMillis(), Integer.MAX_VALUE),
                 peers.onTick(previous.unreachableBrokerIds(), isProbing()),
-                measureDelays());
+                measureDelays(),
+                measureStoreAccess());
         if (!condition.equals(previous)) {
             metadataClient.reportCondition(condition);
         }
@@ -207,6 +217,13 @@ public final class BrokerHealth {
         ownPortUnreachable = peers.isOwnPortUnreachable();
         hasAnsweringPeer = peers.hasAnsweringPeer();
         updateIsolation();
+    }
+
+    private StoreAccess measureStoreAccess() {
+        if (++tickCount % StoreProbe.TICK_INTERVAL.dividedBy(TICK_INTERVAL) == 0) {
+            storeProbe.onTick(metadataClient.takeStoreProbeRequest() || tailUploader.blocksAcknowledgements());
+        }
+        return storeProbe.getAccess();
     }
 
     private boolean isProbing() {

@@ -1,6 +1,8 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.common.StoreAccess;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -12,6 +14,7 @@ import java.util.random.RandomGenerator;
  *     to this controller leader. It affects availability, never whether a leader holds the committed records
  * @param cannotReach tests whether the first broker reports that the second one's replication port does not answer. It too
  *     affects only availability
+ * @param storeAccess returns what the probes of a broker id show
  * @param currentTimeMs the cluster time that a tick would set now; the image's is only that of the last tick
  * @param wallClockMs the time of audit events; no other decision depends on it
  * @param deletionDelayMs how long a deletion by an operator can be undone
@@ -20,12 +23,21 @@ public record DecisionInputs(
         RandomGenerator random,
         IntPredicate hasRecentHeartbeat,
         BiPredicate<Integer, Integer> cannotReach,
+        IntFunction<StoreAccess> storeAccess,
         LogReports logReports,
         LongSupplier currentTimeMs,
         LongSupplier wallClockMs,
         long deletionDelayMs) {
     /** Creates inputs for a caller whose cluster time stands still between its ticks, and that deletes without a delay. */
     public DecisionInputs(RandomGenerator random, IntPredicate hasRecentHeartbeat, LogReports logReports) {
-        this(random, hasRecentHeartbeat, (_, _) -> false, logReports, () -> Long.MIN_VALUE, () -> 0, 0);
+        this(
+                random,
+                hasRecentHeartbeat,
+                (_, _) -> false,
+                _ -> StoreAccess.UNKNOWN,
+                logReports,
+                () -> Long.MIN_VALUE,
+                () -> 0,
+                0);
     }
 }

@@ -7,6 +7,7 @@ import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.StoreAccess;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
@@ -21,6 +22,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
@@ -122,7 +125,7 @@ final class Elections {
         if (!canTakeOver(state, preferredId)) {
             throw new RequestException(
                     Errors.PREFERRED_LEADER_NOT_AVAILABLE,
-                    "The preferred leader %d of partition %s is demoted, or is not a responsive and reachable member of isr=%s"
+                    "The preferred leader %d of partition %s is demoted, cannot write to the store, or is not a responsive and reachable member of isr=%s"
                             .formatted(preferredId, partitionId, state.isr()));
         }
         moveLeadership(partitionId, partition, preferredId);
@@ -152,6 +155,26 @@ final class Elections {
             change.electLeader(chooseLeader(state, candidates));
             recordChange(change);
         });
+    }
+
+    Set<Integer> replaceLeadersWithoutStore() {
+        MetadataImage image = entry.getImage();
+        Set<Integer> replacedIds = new TreeSet<>();
+        image.forEachPartition((partitionId, partition) -> {
+            PartitionState state = partition.state();
+            if (!state.hasWritableLeader() || !lacksStore(state.leaderId())) {
+                return;
+            }
+            List<Integer> candidates = state.isr().stream()
+                    .filter(brokerId -> entry.getInputs().storeAccess().apply(brokerId) == StoreAccess.AVAILABLE
+                            && countCutOffReplicas(state, brokerId) <= countCutOffReplicas(state, state.leaderId()))
+                    .toList();
+            if (!candidates.isEmpty() && image.hasRemoteAcknowledgements(entry.requireTopic(partitionId.topicId()))) {
+                replacedIds.add(state.leaderId());
+                moveLeadership(partitionId, partition, chooseLeader(state, candidates));
+            }
+        });
+        return replacedIds;
     }
 
     void electWithoutUnavailableReplicas(IntPredicate isLongUnavailable) {
@@ -312,11 +335,16 @@ final class Elections {
                 && state.isr().contains(brokerId)
                 && hasRecentHeartbeat(brokerId)
                 && !isDemoted(brokerId)
+                && (!lacksStore(brokerId) || lacksStore(state.leaderId()))
                 && countCutOffReplicas(state, brokerId) <= countCutOffReplicas(state, state.leaderId());
     }
 
     boolean isDemoted(int brokerId) {
         return entry.requireBroker(brokerId).isDemoted();
+    }
+
+    private boolean lacksStore(int brokerId) {
+        return entry.getInputs().storeAccess().apply(brokerId) == StoreAccess.FAILING;
     }
 
     private void moveLeadership(PartitionId partitionId, Partition partition, int leaderId) {
@@ -332,12 +360,13 @@ final class Elections {
                 .count();
     }
 
-    /** Prefers a responsive candidate, then one that the most replicas can reach, one that is not demoted, and the fewest leaderships. */
+    /** Prefers a responsive candidate, then one that the most replicas can reach, one that does not lack the store, one that is not demoted, and the fewest leaderships. */
     int chooseLeader(PartitionState state, List<Integer> candidates) {
         return Collections.min(
                 candidates,
                 Comparator.comparing((Integer brokerId) -> !hasRecentHeartbeat(brokerId))
                         .thenComparingLong(brokerId -> countCutOffReplicas(state, brokerId))
+                        .thenComparing(this::lacksStore)
                         .thenComparing(this::isDemoted)
                         .thenComparingInt(this::getLeaderCount));
     }

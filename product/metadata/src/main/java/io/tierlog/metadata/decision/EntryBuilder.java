@@ -15,6 +15,7 @@ import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
@@ -149,6 +150,11 @@ public final class EntryBuilder {
     /** Moves the leaderships that no other replica can follow, because the leader's replication port is unreachable. */
     public void replaceUnreachableLeaders() {
         elections.replaceUnreachableLeaders();
+    }
+
+    /** Moves the partitions whose acknowledgements need the store to replicas that can write to it, and returns the replaced leaders. */
+    public Set<Integer> replaceLeadersWithoutStore() {
+        return elections.replaceLeadersWithoutStore();
     }
 
     /**

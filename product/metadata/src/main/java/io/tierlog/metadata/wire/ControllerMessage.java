@@ -44,6 +44,8 @@ public sealed interface ControllerMessage {
 
     /** The broker answers whether it has a log of the partition, assigned or not. */
     record QueryLog(long surveyId, PartitionId partitionId) implements ControllerMessage {}
+    /** Another node cannot write to the store, so the broker probes its own access. Repeated while that lasts. */
+    record ProbeStore() implements ControllerMessage {}
 
     record RegistrationRefused(String message) implements ControllerMessage {}
 

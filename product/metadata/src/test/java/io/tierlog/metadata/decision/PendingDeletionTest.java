@@ -3,6 +3,7 @@ package io.tierlog.metadata.decision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.StoreAccess;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -22,6 +23,7 @@ class PendingDeletionTest {
             new Random(1),
             _ -> true,
             (_, _) -> false,
+            _ -> StoreAccess.UNKNOWN,
             new LogReports(),
             () -> 0,
             () -> 0,

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class ConditionalWriteCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ConditionalWriteCheck.class);
     private static final Duration REPETITION_DELAY = Duration.ofSeconds(10);
-    
+
     private final EventLoop loop;
     private final ObjectStore store;
     private final StoreHealth health;
@@ -85,7 +85,12 @@ final class ConditionalWriteCheck {
                 _ -> runningAttemptCount--);
     }
 
-    private CompletableFuture<Boolean> writeProbe(String key) {
+    /** Returns whether an acknowledgement has relied on the bucket in this process. */
+    boolean isRequired() {
+        return started.get();
+    }
+
+    CompletableFuture<Boolean> writeProbe(String key) {
         return health.sendWrite(key, () -> store.putObjectIfAbsent(key, ByteBuffer.allocate(0)));
     }
 }

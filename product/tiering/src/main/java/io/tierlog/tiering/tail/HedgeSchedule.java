@@ -26,7 +26,9 @@ final class HedgeSchedule {
     /** Returns the delay of the next attempt, after the start of the last of {@code runningAttemptCount}. */
     static long computeDelayNanos(int runningAttemptCount, int sizeBytes) {
         return runningAttemptCount <= EARLY_HEDGE_COUNT
-                ? (MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_NANOS_PER_BYTE * sizeBytes) * runningAttemptCount * runningAttemptCount
+                ? (MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_NANOS_PER_BYTE * sizeBytes)
+                        * runningAttemptCount
+                        * runningAttemptCount
                 : Math.max(MIN_REPEAT_DELAY_NANOS, REPEAT_DELAY_NANOS_PER_BYTE * sizeBytes);
     }
 }

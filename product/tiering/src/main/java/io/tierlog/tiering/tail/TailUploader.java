@@ -7,6 +7,7 @@ import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.StoreProbe;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.MetadataImage;
@@ -154,6 +155,19 @@ public final class TailUploader {
                 .map(commitNanos -> Math.max(1, (nowNanos - commitNanos) / 1_000_000))
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns whether acknowledgements rely on the stream, and it makes no progress. */
+    public boolean blocksAcknowledgements() {
+        return writeCheck.isRequired() && isStalled();
+    }
+
+    /** Sends the PUT of a {@link StoreProbe}. Called after the first image. */
+    public CompletableFuture<?> writeProbe() {
+        return Futures.startOn(
+                loop,
+                () -> writeCheck.writeProbe(
+                        TailKey.formatProbeKey(session.getImage().clusterId())));
     }
 
     ConditionalWriteCheck getWriteCheck() {

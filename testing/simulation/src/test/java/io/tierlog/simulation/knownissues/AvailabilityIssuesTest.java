@@ -57,8 +57,7 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
 
         produceValue(orders, "third");
 
-        assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
-                .isLessThan(Duration.ofSeconds(5));
+        assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
     }
 
     @Test
