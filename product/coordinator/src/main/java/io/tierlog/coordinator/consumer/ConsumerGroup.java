@@ -114,7 +114,7 @@ public final class ConsumerGroup implements Membership {
             targets.updateTargets(origin, member);
         } catch (RequestException refusal) {
             // The refusal is not thrown, because the state has changed.
-            removeMemberAndRebalance(member, "the topics of its subscription exceed the memory for groups");
+            removeMemberAndRebalance(member, "its subscription is refused: " + refusal.getMessage());
             return new ConsumerGroupHeartbeatResponseData()
                     .setErrorCode(refusal.getError().code())
                     .setErrorMessage(refusal.getMessage());

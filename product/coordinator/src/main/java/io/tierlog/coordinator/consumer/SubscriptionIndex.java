@@ -45,14 +45,20 @@ final class SubscriptionIndex {
         private final long sizeBytes;
         private int memberCount;
 
+        /** Why a stored regular expression is no longer accepted. */
+        private @Nullable RequestException restoreRefusal;
+
         private Entry(Subscription subscription, @Nullable PatternResolver resolver, long patternBytes) {
             this.subscription = subscription;
             this.resolver = resolver;
             this.sizeBytes = estimateBytes(subscription) + patternBytes;
         }
 
-        /** Throws if the budget could not hold the matches of the regular expression. */
+        /** Throws if the regular expression exceeds the current limits, or if the budget could not hold its matches. */
         void checkResolution() {
+            if (restoreRefusal != null) {
+                throw restoreRefusal;
+            }
             if (resolver != null) {
                 resolver.reportRefusal();
             }
@@ -112,8 +118,10 @@ final class SubscriptionIndex {
         try {
             return existing != null ? existing : createEntry(subscription);
         } catch (RequestException refusal) {
-            LOG.warn("The regular expression of a stored subscription matches no topic: {}", refusal.getMessage());
-            return new Entry(subscription, null, 0);
+            LOG.warn("The members of a stored subscription will be refused: {}", refusal.getMessage());
+            Entry entry = new Entry(subscription, null, 0);
+            entry.restoreRefusal = refusal;
+            return entry;
         }
     }
 
