@@ -1,10 +1,12 @@
 package io.tierlog.coordinator;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.metadata.Topic;
+import io.tierlog.simulatedio.ExpectedFailure;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +55,19 @@ class TransactionEndTest {
         producer.endTransaction(false).stageOffset("billing", 3).endTransaction(true);
         broker.runFor(1000);
         assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedFailure("After its transaction has timed out, a producer obtains the next epoch by an abort")
+    void fencesProducerAfterTimeout() {
+        producer.stageOffset("billing", 1);
+        broker.runFor(FakeProducer.TIMEOUT_MS + 1000);
+
+        var abort = producer.sendEnd(false);
+        broker.runFor(1000);
+
+        assertThat(abort).isDone();
+        assertPromise(() -> assertThat(abort).isCompletedExceptionally());
     }
 
     private void assertProducerIsFenced() {

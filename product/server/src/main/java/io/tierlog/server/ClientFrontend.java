@@ -36,7 +36,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 /** What brokers and readers share of the Kafka protocol layer: the listener, logins, quotas and the requests of consumers. */
 final class ClientFrontend {
     /** Queued frames are part of the reserve of {@link ProcessBudget.Heap}. */
-    private static final int QUEUE_HEAP_DIVISOR = 16;
+    static final int QUEUE_HEAP_DIVISOR = 16;
 
     /** The queues of the requests that are too expensive for a shard. */
     record RequestQueues(BackgroundRequests largeRequests, BackgroundRequests scanningRequests) {}

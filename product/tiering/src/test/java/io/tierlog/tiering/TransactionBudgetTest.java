@@ -1,10 +1,12 @@
 package io.tierlog.tiering;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.common.transaction.TransactionMarkers;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -47,6 +49,19 @@ class TransactionBudgetTest {
         fixture.controller.faultInjector = _ -> TestController.Fault.NONE;
         fixture.simulation.runFor(Duration.ofMinutes(1));
         assertThat(fixture.leader.logs).noneMatch(log -> log.getTransactions().isFull());
+    }
+
+    @Test
+    @ExpectedFailure("A follower cannot close segments, so the aborted transactions of its leaders exceed its budget")
+    void keepsTheAbortedTransactionsOfAFollowerWithinTheBudget() {
+        fixture.leader.runOnShard(() -> fixture.leader.tieredLogs.forEach(PartitionTiering::stopLeading));
+        abortTransactions();
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+
+        int entryCount = fixture.leader.logs.stream()
+                .mapToInt(log -> log.getTransactions().getEntryCount())
+                .sum();
+        assertPromise(() -> assertThat(entryCount).isLessThanOrEqualTo(8192));
     }
 
     /** Aborts one transaction in the first partition, and 1,000 in each other one. */

@@ -17,7 +17,8 @@ class SubscriptionIndexTest {
             throw new AssertionError("The expression is within the limit");
         });
 
-        SubscriptionIndex.Entry entry = index.restoreEntry(new Subscription(List.of(), "^(events|x[a-z]{1,900})", null));
+        SubscriptionIndex.Entry entry =
+                index.restoreEntry(new Subscription(List.of(), "^(events|x[a-z]{1,900})", null));
 
         assertThatThrownBy(entry::checkResolution)
                 .isInstanceOfSatisfying(

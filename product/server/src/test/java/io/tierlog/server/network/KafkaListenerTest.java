@@ -1,12 +1,14 @@
 package io.tierlog.server.network;
 
 import static io.tierlog.server.network.ScriptedServer.waitUntil;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.server.network.ScriptedServer.Request;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -206,15 +208,7 @@ class KafkaListenerTest {
 
     @Test
     void evictsATricklingConnectionOnceAnotherFrameWaits() throws Exception {
-        Socket trickling = connect();
-        sendBytes(trickling, Arrays.copyOf(encodeFrame(PRODUCE, 1, new byte[4 << 20]), 3 << 20));
-        waitUntil(() -> server.getMetric("client_request_bytes") >= 4 << 20);
-        CompletableFuture<Void> trickle = runInBackground(() -> {
-            while (true) {
-                trickling.getOutputStream().write(0);
-                Thread.sleep(20);
-            }
-        });
+        CompletableFuture<Void> trickle = startTricklingFrame();
         Socket waiting = connect();
         CompletableFuture<Void> upload = runInBackground(() -> {
             sendBytes(waiting, encodeFrame(PRODUCE, 2, new byte[3 << 20]));
@@ -227,6 +221,27 @@ class KafkaListenerTest {
         upload.join();
         waitUntil(trickle::isCompletedExceptionally);
         assertThat(server.getMetric("client_connections_evicted_total")).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(
+            value = "A large frame waits for twelve stall timeouts behind one that trickles",
+            timingDependent = true)
+    void readsAFastFrameWithinThreeStallTimeoutsWhileAnotherTrickles() throws Exception {
+        startTricklingFrame();
+        Socket waiting = connect();
+        runInBackground(() -> {
+            sendBytes(waiting, encodeFrame(PRODUCE, 2, new byte[3 << 20]));
+            return null;
+        });
+
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(3).toNanos();
+        boolean isStarted = false;
+        while (!isStarted && System.nanoTime() - deadlineNanos < 0) {
+            isStarted = server.startsAnotherRequest();
+        }
+        boolean isRead = isStarted;
+        assertPromise(() -> assertThat(isRead).as("the complete frame is read").isTrue());
     }
 
     @Test
@@ -454,6 +469,19 @@ class KafkaListenerTest {
         });
         request.respond(SMALL);
         readResponse(socket, 1);
+    }
+
+    /** Returns when a frame that continues one byte at a time holds the whole budget. */
+    private CompletableFuture<Void> startTricklingFrame() throws Exception {
+        Socket trickling = connect();
+        sendBytes(trickling, Arrays.copyOf(encodeFrame(PRODUCE, 1, new byte[4 << 20]), 3 << 20));
+        waitUntil(() -> server.getMetric("client_request_bytes") >= 4 << 20);
+        return runInBackground(() -> {
+            while (true) {
+                trickling.getOutputStream().write(0);
+                Thread.sleep(20);
+            }
+        });
     }
 
     private static ListenerConfig createConfig(Duration idleTimeout) {

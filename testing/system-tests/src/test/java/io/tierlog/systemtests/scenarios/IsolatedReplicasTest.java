@@ -1,11 +1,9 @@
 package io.tierlog.systemtests.scenarios;
 
-import org.apache.kafka.clients.producer.Producer;
-import org.assertj.core.api.ThrowingConsumer;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
@@ -20,8 +18,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -35,18 +35,24 @@ class IsolatedReplicasTest {
 
     @Test
     void needsAFurtherConfirmationAndAcknowledgesNothingInTheGap() throws Exception {
-        TestClients clients = recoverIsolatedPartition(false, producer ->
-            // Broker 3 has told the isolated brokers that their metadata is outdated.
-            assertThatThrownBy(producer.send(new ProducerRecord<>(PARTITION.topic(), "after"))::get)
-                    .isInstanceOf(ExecutionException.class));
+        TestClients clients = recoverIsolatedPartition(
+                false,
+                producer ->
+                        // Broker 3 has told the isolated brokers that their metadata is outdated.
+                        assertThatThrownBy(producer.send(new ProducerRecord<>(PARTITION.topic(), "after"))::get)
+                                .isInstanceOf(ExecutionException.class));
 
         assertWritesResume(clients);
     }
 
     @Test
     void needsAFurtherConfirmationAndExportsTheSkippedRecords() throws Exception {
-        TestClients clients = recoverIsolatedPartition(true, producer ->
-            assertThat(producer.send(new ProducerRecord<>(PARTITION.topic(), "after")).get().offset()).isEqualTo(2));
+        TestClients clients = recoverIsolatedPartition(
+                true,
+                producer -> assertThat(producer.send(new ProducerRecord<>(PARTITION.topic(), "after"))
+                                .get()
+                                .offset())
+                        .isEqualTo(2));
 
         // The recovery's seal kept "after" out of the bucket.
         Conditions.waitUntil(
@@ -66,7 +72,8 @@ class IsolatedReplicasTest {
      * Recovers the partition on broker 3, passes a producer of the isolated brokers to {@code lateWrite}, ends the isolation, and
      * returns clients of broker 3.
      */
-    private TestClients recoverIsolatedPartition(boolean cutsOffThirdBroker, ThrowingConsumer<Producer<String, String>> lateWrite) throws Exception {
+    private TestClients recoverIsolatedPartition(
+            boolean cutsOffThirdBroker, ThrowingConsumer<Producer<String, String>> lateWrite) throws Exception {
         TestClients clients = cluster.start();
         NodeName[] isolatedBrokers = {NodeName.nameBroker(1), NodeName.nameBroker(2)};
         LossyRelay relay =
@@ -74,7 +81,8 @@ class IsolatedReplicasTest {
         cluster.stopNodes(isolatedBrokers);
         NodeSettings.changeSetting(cluster, "controllers", "1@" + relay.getAddress(), isolatedBrokers);
         cluster.startNodes();
-        clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2))).configs(Map.of("remote.ack.enable", "false")));
+        clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2)))
+                .configs(Map.of("remote.ack.enable", "false")));
         clients.produceValues(PARTITION, List.of("uploaded"));
         clients.flushTopic(PARTITION.topic());
         String address = cluster.getLayout().getAddress(NodeName.nameBroker(3)).toString();
@@ -94,7 +102,8 @@ class IsolatedReplicasTest {
                 // The isolated brokers keep its old replication port, and it never connects to a fenced broker.
                 NodeName thirdBroker = NodeName.nameBroker(3);
                 cluster.killNodes(thirdBroker);
-                NodeSettings.changeSetting(cluster, "replication.port", cluster.getBasePort() + SPARE_PORT_OFFSET, thirdBroker);
+                NodeSettings.changeSetting(
+                        cluster, "replication.port", cluster.getBasePort() + SPARE_PORT_OFFSET, thirdBroker);
             }
             relay.setRefusing(true);
             cluster.startNodes(NodeName.nameBroker(3));
@@ -126,7 +135,8 @@ class IsolatedReplicasTest {
 
     /** The recovery has replayed "before" from a tail object. */
     private static void assertWritesResume(TestClients clients) throws Exception {
-        assertThat(clients.produceValues(PARTITION, List.of("resumed")).getFirst()).isGreaterThan(2);
+        assertThat(clients.produceValues(PARTITION, List.of("resumed")).getFirst())
+                .isGreaterThan(2);
         assertThat(clients.readValues(PARTITION)).containsExactly("uploaded", "before", "resumed");
     }
 

@@ -1,11 +1,13 @@
 package io.tierlog.systemtests.scenarios;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.common.Endpoint;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.NodeSettings;
 import io.tierlog.systemtests.harness.SecuredCluster;
@@ -91,29 +93,13 @@ class StaleImageTest {
     @ValueSource(booleans = {true, false})
     void refusesADeletedUserWhileCutOffFromTheController(boolean reachesOtherBroker) throws Exception {
         SecuredCluster secured = SecuredCluster.start(cluster);
-        LossyRelay relay =
-                cluster.addResource(new LossyRelay(cluster.getLayout().getAddress(NodeName.nameController(1))));
-        secured.createUser("auditor");
-        secured.allowOperation("auditor", AclOperation.READ, ResourceType.TOPIC, PARTITION.topic());
-        cluster.killNodes(BROKER);
-        NodeSettings.changeSetting(cluster, "controllers", "1@" + relay.getAddress(), BROKER);
-        cluster.startNodes(BROKER);
-        secured.clients().createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1))));
-        secured.clients().produceValues(PARTITION, List.of("first"));
-
+        LossyRelay relay = prepareAuditor(secured);
         try (RawConnection connection = secured.openSession("auditor");
                 RawConnection admin = openConnection(secured, OTHER_BROKER)) {
             assertThat(fetchRecordBytes(connection)).isPositive();
             SecuredCluster.logIn(admin, SecuredCluster.SUPER_USER_NAME, SecuredCluster.PASSWORD);
             relay.setRefusing(true);
-            for (ScramMechanism mechanism : AccessPolicy.MECHANISMS) {
-                admin.call(
-                        new AlterUserScramCredentialsRequestData()
-                                .setDeletions(List.of(new AlterUserScramCredentialsRequestData.ScramCredentialDeletion()
-                                        .setName("auditor")
-                                        .setMechanism(mechanism.type()))),
-                        0);
-            }
+            deleteAuditor(admin);
             if (!reachesOtherBroker) {
                 cluster.killNodes(OTHER_BROKER);
             }
@@ -133,6 +119,49 @@ class StaleImageTest {
 
         relay.setRefusing(false);
         assertThat(secured.clients().readValues(PARTITION)).containsExactly("first");
+    }
+
+    @Test
+    @ExpectedFailure(value = "A broker serves a deleted user for about 8 s after it is cut off", timingDependent = true)
+    void refusesADeletedUserOnceTheDeletionIsAcknowledged() throws Exception {
+        SecuredCluster secured = SecuredCluster.start(cluster);
+        LossyRelay relay = prepareAuditor(secured);
+        try (RawConnection connection = secured.openSession("auditor");
+                RawConnection admin = openConnection(secured, OTHER_BROKER)) {
+            assertThat(fetchRecordBytes(connection)).isPositive();
+            SecuredCluster.logIn(admin, SecuredCluster.SUPER_USER_NAME, SecuredCluster.PASSWORD);
+            relay.setRefusing(true);
+            deleteAuditor(admin);
+
+            int recordBytes = fetchRecordBytes(connection);
+
+            assertPromise(() -> assertThat(recordBytes).isNotPositive());
+        }
+    }
+
+    /** Creates a user who can read a record from broker 1, and returns the relay between that broker and the controller. */
+    private LossyRelay prepareAuditor(SecuredCluster secured) throws Exception {
+        LossyRelay relay =
+                cluster.addResource(new LossyRelay(cluster.getLayout().getAddress(NodeName.nameController(1))));
+        secured.createUser("auditor");
+        secured.allowOperation("auditor", AclOperation.READ, ResourceType.TOPIC, PARTITION.topic());
+        cluster.killNodes(BROKER);
+        NodeSettings.changeSetting(cluster, "controllers", "1@" + relay.getAddress(), BROKER);
+        cluster.startNodes(BROKER);
+        secured.clients().createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1))));
+        secured.clients().produceValues(PARTITION, List.of("first"));
+        return relay;
+    }
+
+    private static void deleteAuditor(RawConnection admin) throws IOException {
+        for (ScramMechanism mechanism : AccessPolicy.MECHANISMS) {
+            admin.call(
+                    new AlterUserScramCredentialsRequestData()
+                            .setDeletions(List.of(new AlterUserScramCredentialsRequestData.ScramCredentialDeletion()
+                                    .setName("auditor")
+                                    .setMechanism(mechanism.type()))),
+                    0);
+        }
     }
 
     private RawConnection openConnection(SecuredCluster secured, NodeName broker) throws IOException {

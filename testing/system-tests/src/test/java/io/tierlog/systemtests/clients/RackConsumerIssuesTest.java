@@ -1,0 +1,74 @@
+package io.tierlog.systemtests.clients;
+
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.NodeSettings;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An open bug of clients that keep a preferred read replica for 5 minutes, whatever it answers. */
+@Tag("external")
+class RackConsumerIssuesTest {
+    private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(2);
+
+    @Test
+    @ExpectedFailure(value = "kcat keeps fetching from a follower whose replica has moved", timingDependent = true)
+    void deliversARecordAfterTheFollowerInTheRackIsRemoved(@TempDir Path directory) throws Exception {
+        TestClients clients = cluster.start();
+        NodeName follower = NodeName.nameBroker(2);
+        cluster.stopNodes(follower);
+        NodeSettings.changeSetting(cluster, "rack", "west", follower);
+        cluster.startNodes(follower);
+        clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2))));
+        clients.waitForFullIsr(PARTITION.topic());
+        clients.produceValues(PARTITION, List.of("before"));
+        Path output = directory.resolve("records");
+        Process consumer = new ProcessBuilder(
+                        Programs.findProgram("kcat"),
+                        "-Cqu",
+                        "-b" + cluster.getBootstrapServers(),
+                        "-t" + PARTITION.topic(),
+                        "-obeginning",
+                        "-Xclient.rack=west")
+                .redirectOutput(output.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        cluster.<AutoCloseable>addResource(() -> consumer.destroyForcibly().waitFor());
+        Conditions.waitUntil(
+                "kcat has the first record", () -> Files.readString(output).contains("before"));
+
+        clients.getAdmin()
+                .alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1)))))
+                .all()
+                .get();
+        Conditions.waitUntil(
+                "the follower is removed",
+                () -> clients.describePartition(PARTITION).replicas().equals(List.of(1)));
+        clients.produceValues(PARTITION, List.of("after"));
+
+        assertPromise(() -> Conditions.waitUntil(
+                "kcat has the second record",
+                Duration.ofSeconds(10),
+                () -> Files.readString(output).contains("after")));
+    }
+}
